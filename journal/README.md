@@ -44,6 +44,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [The upkeep of prices, done once](prices-once.md)
 - [A volatility is a price, and a sudden gain must last](volatilities-and-bad-prints.md)
 - [One rule for a price in doubt](one-rule-for-doubt.md)
+- [Orders at a small print](lone-leaps.md)
 - [Which account gets the next risk core](run-scheduling.md)
 
 ## Records and failures

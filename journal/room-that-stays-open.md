@@ -7,7 +7,6 @@ Each case has a test in `KnownIssueOfRoom` that is expected to fail.
 | A print within a quarter of a range is believed. | It is the same input as an ordinary tick. Doubting every tick would hold every gain back for a minute. |
 | An order counts at a print of under two ranges that is [no lone leap](lone-leaps.md). | It is the same input as a real move of a market, which must cost no orders. |
 | The gain of a print of under one range offsets the loss of a real step that is in doubt too, or of a small move in its sector. | That is the same input as a hedge in a real step. Any [other loss](#a-loss-beside-a-print) counts. |
-| An adopted bid does not count [its option's discount](bugs/bid-above-a-discount.md). | Not built. It shows only if the bid fills above the quote. |
 | Prices gap while every relay is stalled. | [Only refusing](late-prices.md) holds the 5 ms, and that costs a fifth of all orders. Slides are covered. |
 | The close of a hedge passes a credit limit. | Only the ledger knows that the lots are a hedge. Charging every reduce-only order would stop a full group from closing. |
 

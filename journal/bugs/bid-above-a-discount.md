@@ -12,4 +12,7 @@ A second outside test found that each amend paid the discount again, and that a 
 
 **Test.** `BadPrint.ABidPaysForAllThatItIsAboveADiscountedPrice`, `DiscountedBid`.
 
-**Cost.** Four bytes for each instrument in a gateway. A market order for such an option pays the discount too. An order that was open already takes it in only at its next mark, and an adopted one not at all. A gateway that starts after the feed has restarted lacks it until the next quote.
+**Cost.** Four bytes for each instrument in a gateway. A market order for such an option pays the discount too. When an option with open orders gets a discount, the agent passes over its orders' rows once.
+
+**Later,** three ways round it were closed. A bid that was open before the quote is marked at once, and at each look from then on. The ledger withholds the discount of an adopted bid, as if all its lots were at their highest price. A shard tells a new gateway the discounts that it has noted, which count until the option's next quote.
+`BidAboveADiscount` and `NewGateway` are the tests. The earlier test of the adopted bid showed nothing: its gateway died before the order had left.

@@ -15,7 +15,7 @@ A second move that put the other leg in doubt too made that leg's earlier loss o
 
 **Shares that `exercise` delivered** during a false print were on no such list, so their whole gain hid a loss. They now take the place of their options there (`IsHiddenByNoFalseGainOfSharesThatAnExerciseDelivers`).
 
-**Not changed.** A real fall makes no loss while it is in doubt, as nothing tells it from a bad print. Counting it would make an account close-only, with an alert, for every stray print.
+**A real fall made no loss while it was in doubt,** so an account could trade on past its limit for a minute. Now the loss at the prices that show holds it to closing too, and latches nothing. The cost is an alert and a hold for as long as a stray print shows. Taking each holding at its worst would stop every hedge in a real step, so a false gain beside a real fall still hides it. `CountsAFallThatIsStillInDoubtOnlyWhileItShows` is the test.
 
 **Test.** `DailyLoss`, in the simulator, with `IsHiddenFromANewLeaderByNoFalseGainThatARunHasSeen`.
 

@@ -18,4 +18,6 @@
 
 **Test.** `DoubtedEstimate.BindsAWithdrawalAfterANightsRestart`, `QuietNames.ARestartedFeedAddsToWhatANameWasBehind` and `ARestartedFeedThatFindsTheSameMoveDoesNotDoubleIt`. For a new leader, `NameThatStayedPut`, whose last test is expected to fail.
 
-**Cost.** A new record of a shard, with at most 2,048 names, and one more sweep of all names, every 2 s. A restarted feed still measures from the opening prices, so it can overcharge orders in a quiet name until that trades. A gateway that starts after it has only the new guess.
+**Cost.** A new record of a shard, with at most 2,048 names, and one more sweep of all names, every 2 s. A restarted feed still measures from the opening prices, so it can overcharge orders in a quiet name until that trades.
+
+**A gateway that started after the feed** had only the new guess. Each shard now begins a session with the estimates that it has noted, and the gateway takes the first such list for the names whose prices are still the same, unless the feed has half of that move itself. The ledger notes none under a quarter of a scan range, so those are still lost. `NewGateway` is the test.

@@ -524,7 +524,7 @@ TEST_F(DailyLossWithACorrection, IsKeptThoughItIsInDoubt) {
              .revision = {{.extent = blueprint.firm.extent(), .adjustments = {correction}}}});
     lose_leader();
     world().run_for(3s);
-    EXPECT_FALSE(is_close_only());
+    EXPECT_NEAR(loss(), 0, 1);
     give(CommandKind::confirm_prices);
     EXPECT_NEAR(loss(), 1700, 1);
     EXPECT_TRUE(is_close_only());
@@ -826,12 +826,24 @@ TEST_F(DailyLossWithACorrection, IsHiddenByNoFalseGainOfSharesThatAnExerciseDeli
     EXPECT_FALSE(is_close_only());
 }
 
-// Nothing tells that fall from a bad print. See journal/bugs/doubted-gain-latches-daily-loss.md.
-TEST_F(DailyLoss, KnownIssueCountsARealFallThatIsStillInDoubt) {
+TEST_F(DailyLoss, CountsAFallThatIsStillInDoubtOnlyWhileItShows) {
     begin();
     move(alfa, 0.95);
-    support::known_issue("doubted-fall-is-no-daily-loss", is_close_only(),
-                         {.right = true, .wrong = false});
+    EXPECT_TRUE(is_close_only());
+    lose_leader();
+    world().run_for(3s);
+    EXPECT_TRUE(is_close_only());
+    move(alfa, 1 / 0.95);
+    EXPECT_FALSE(is_close_only());
+}
+
+TEST_F(DailyLoss, CountsAFallFromAGapThatIsStillInDoubt) {
+    open_with_gap(1.2);
+    set({{daily_loss_max, 1000 * term::one}});
+    move(acme, 0.91);
+    EXPECT_TRUE(is_close_only());
+    move(acme, 1 / (1.2 * 0.91));
+    EXPECT_FALSE(is_close_only());
 }
 
 TEST_F(Client, AnAdoptedBidBelowZeroPaysForNoOther) {

@@ -71,8 +71,10 @@ TEST_F(KnownIssueOfDoubt, AStepThatDoubtsUnderHalfOfASectorStopsNoHedge) {
                          {.right = true, .wrong = false});
 }
 
+using NewGateway = KnownIssueOfDoubt;
+
 // Its sector has fallen by 9% since its last trade, and is back at its opening prices.
-TEST_F(KnownIssueOfDoubt, AGatewayThatStartsAfterTheFeedHasAQuietNamesEstimate) {
+TEST_F(NewGateway, ThatStartsAfterTheFeedHasAQuietNamesEstimate) {
     Market::Underlyings banks;
     for (int index = 0; index < 8; ++index) banks.push_back(list("banks", 0.1));
     const InstrumentId quiet = list("banks", 0.1);
@@ -86,8 +88,27 @@ TEST_F(KnownIssueOfDoubt, AGatewayThatStartsAfterTheFeedHasAQuietNamesEstimate) 
     world().run_for(100ms);
     restart(gateway_node(0));
     ASSERT_TRUE(insist(0, order(roomy, 1, quiet), 1s));
-    support::known_issue("new-gateway-lacks-estimate", is_estimated(),
-                         {.right = true, .wrong = false});
+    EXPECT_TRUE(is_estimated());
+    print(quiet, 100.01, 50ms);
+    EXPECT_FALSE(is_estimated());
+}
+
+// A restarted feed has the option's volatility from the ledger, and no quote.
+TEST_F(NewGateway, ThatStartsAfterTheFeedHasAnOptionsDiscount) {
+    start();
+    const Order bid = order(roomy, 1, alfa_call);
+    const double plain = charge(bid, to_double(bid.price));
+    const auto quote = [&](prices::Remark remark) {
+        cluster().market().set(alfa_call, price_near(0.3), remark);
+        world().run_for(100ms);
+    };
+    quote(prices::Remark::of(/*is_confirmed=*/false, 1));
+    quote({prices::Remark::inherited_bit});
+    restart(gateway_node(0));
+    ASSERT_TRUE(insist(0, bid, 1s));
+    EXPECT_NEAR(charge(bid, to_double(bid.price)), plain + 10, 0.01);
+    quote({});
+    EXPECT_NEAR(charge(bid, to_double(bid.price)), plain, 0.01);
 }
 
 }  // namespace

@@ -122,18 +122,43 @@ TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoSmallLossInItsOwnSector) {
 }
 
 // The bid needs about 15,600, and 10,000 more at the quote.
-TEST_F(KnownIssueOfRoom, AnAdoptedBidCountsItsOptionsDiscount) {
+class BidAboveADiscount : public KnownIssueOfRoom {
+protected:
+    void quote_discount(float discount) {
+        cluster().market().set(alfa_call, price_near(blueprint.firm.contract(alfa_call).volatility),
+                               prices::Remark::of(/*is_confirmed=*/false, discount));
+        world().run_for(100ms);
+    }
+    bool has_room() { return insist(0, order(bidder, 500), 3s) != nullptr; }
+
     const AccountId bidder = add_account(blueprint.firm, 27'000);
+};
+
+TEST_F(BidAboveADiscount, CountsItOnceItIsAdopted) {
     start();
-    cluster().market().set(alfa_call, price_near(blueprint.firm.contract(alfa_call).volatility),
-                           prices::Remark::of(/*is_confirmed=*/false, 1));
-    world().run_for(100ms);
+    quote_discount(1);
     ASSERT_TRUE(ask(1, order(bidder, 1000, alfa_call), 200ms).approved());
+    world().run_for(100ms);
     cluster().apply(Fault::kill, gateway_node(1));
     world().run_for(3s);
-    const bool passes = insist(0, order(bidder, 500), 3s) != nullptr;
+    EXPECT_FALSE(has_room());
+    quote_discount(0);
+    world().run_for(2 * gain_wait);
+    EXPECT_TRUE(has_room());
     cluster().apply(Fault::start, gateway_node(1));
-    wrongly("adopted-bid-lacks-discount", passes);
+}
+
+TEST_F(BidAboveADiscount, CountsItThoughItWasOpenBeforeTheQuote) {
+    start();
+    print(alfa, 130, 100ms);
+    confirm();
+    // The call is worth about 25. The bid needs about 15,100, and 9,000 more at the quote.
+    ASSERT_TRUE(ask(1, order(bidder, 100, alfa_call), 200ms).approved());
+    world().run_for(100ms);
+    quote_discount(9);
+    EXPECT_FALSE(has_room());
+    quote_discount(0);
+    EXPECT_TRUE(has_room());
 }
 
 TEST_F(KnownIssueOfRoom, AGapBehindStalledRelaysCountsWithinFiveMilliseconds) {

@@ -41,6 +41,7 @@ bool Market::on_message(Instant now, NodeId from, Frame frame) {
 
 PriceGuard::Moved Market::on_tick(Instant now) {
     const meter::Job job("prices");
+    if (lore_ && now < client_.fresh_until()) take_lore();
     client_.on_tick(now);
     client_.take_changed(changed_);
     for (const InstrumentId id : client_.new_remarks()) {
@@ -54,6 +55,18 @@ PriceGuard::Moved Market::on_tick(Instant now) {
     publish(board_.prices_until,
             std::min(client_.fresh_until(), client_.complete_at() + blind_max_));
     return moved;
+}
+
+// A gateway that starts after a feed has restarted hears of these from no feed.
+void Market::take_lore() {
+    for (const auto& [id, move, price] : std::exchange(lore_->estimates, {})) {
+        if (reference_->is_listed(id) && prices()[index_of(id)] == price)
+            client_.inherit_guess(id, move);
+    }
+    for (const auto [id, discount] : std::exchange(lore_->discounts, {})) {
+        if (reference_->is_listed(id) && client_.remark_on(id).is_inherited())
+            guard_.on_discount(id, discount, client_.place());
+    }
 }
 
 void Market::restate(const std::vector<RestatedAccount>& restated) {
@@ -79,6 +92,7 @@ bool Market::catch_up(Host& host, NodeId from, Frame frame, Claims& claims) {
 }
 
 void Market::apply(std::uint32_t shard, const Rules& rules) {
+    if (!lore_) lore_ = rules.lore;
     add_new(rules.additions, rules.restated);
     restate(rules.restated);
     ShardLine& line = board_.shards[shard];

@@ -51,6 +51,7 @@ private:
         std::vector<InstrumentId> closable;
     };
 
+    void take_lore();
     void set_reference(std::shared_ptr<const Reference> next);
     void add_new(const Additions& additions, const std::vector<RestatedAccount>& restated);
     void restate(const std::vector<RestatedAccount>& restated);
@@ -67,6 +68,7 @@ private:
     prices::Client client_;
     PriceGuard guard_;
     std::vector<InstrumentId> changed_;
+    std::optional<Lore> lore_;  // The first that came, which waits for the first prices.
     mutable std::mutex reference_mutex_;
     std::shared_ptr<const Reference> reference_;
     std::atomic<const Reference*> latest_{reference_.get()};

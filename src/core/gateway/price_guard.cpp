@@ -191,6 +191,9 @@ void PriceGuard::on_discount(InstrumentId option, float discount, FeedPlace plac
     board_.spans.set_discount(index_of(option), discount);
     if (grown < 0) return;
     const model::Underlyings::Slot slot = underlyings_.slot_of(option);
+    // From then on its open bids are marked at each look.
+    if (grown == discount && instrument(option).is_marked.load(std::memory_order_relaxed))
+        doubted_.push_back(slot);
     moments_.on_discount(
         option, grown / std::min<double>(underlyings_.stride(slot), classes_.stride(slot)), place);
 }

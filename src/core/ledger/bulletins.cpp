@@ -36,6 +36,7 @@ Rules Bulletins::take_rules(Session& session) const {
     if (std::exchange(session.credit_edition, tree.edition) != tree.edition ||
         session.owes_everything)
         rules.credit = {tree};
+    if (session.owes_everything) rules.lore = with_.office.books.noted_figures().lore();
     rules.traders = trader_rules(standing);
     rules.retired_exchanges = standing.retired_exchanges;
     rules.venues = standing.venues;

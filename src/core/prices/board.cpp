@@ -97,6 +97,14 @@ void Board::on_new_feed() {
     for (const auto& [index, move] : guesses_) inherited_[index] = {move};
 }
 
+void Board::inherit(InstrumentId underlying, float move) {
+    const std::uint32_t index = index_of(underlying);
+    const float own = guesses_.contains(index) ? guesses_.at(index) : 0;
+    if (inherited_.contains(index) || own / move >= 0.5F) return;
+    inherited_[index] = {(1 + move) / (1 + own) - 1, own != 0};
+    set_guess(index, move);
+}
+
 // The new feed counts from the opening prices, so its first guess may be its own measure of the
 // same move. Only a small one is news.
 float Board::with_inherited(std::uint32_t index, float move) {

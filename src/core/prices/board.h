@@ -24,6 +24,9 @@ public:
     // A feed that has started again does not know how far behind a name already was.
     void on_new_feed();
 
+    // The same, by another's word. It counts unless the feed has half of that move itself.
+    void inherit(InstrumentId underlying, float move);
+
     void take_changed(std::vector<InstrumentId>& changed);
     // Replaces `guesses` with those that have come or gone since the last call, in their order.
     void take_guesses(std::vector<Guess>& guesses) {

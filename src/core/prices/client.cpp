@@ -156,6 +156,10 @@ void Client::set_opening(InstrumentId underlying, Price price) {
     state_->board.set_opening(underlying, price);
 }
 
+void Client::inherit_guess(InstrumentId underlying, float move) {
+    state_->board.inherit(underlying, move);
+}
+
 std::span<const Price> Client::prices() const { return state_->board.prices(); }
 
 bool Client::has_ticked(InstrumentId id) const { return state_->board.has_ticked(id); }

@@ -30,6 +30,8 @@ public:
 
     // For an underlying added or revised while trading. It has no effect once a tick has come.
     void set_opening(InstrumentId underlying, Price price);
+    // An earlier feed had this guess, at the price that the name still has.
+    void inherit_guess(InstrumentId underlying, float move);
 
     // For one that reads its messages only so often, and wants no more than that. Zero ends it.
     void rest_for(Duration pace);

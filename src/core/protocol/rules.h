@@ -20,6 +20,18 @@ struct Figure {
     float figure = 0;
 };
 
+// What a shard knows of names that have not ticked since an earlier feed's life.
+struct Lore {
+    struct Estimate {
+        InstrumentId underlying{};
+        float move = 0;  // As a part of this price, its last.
+        Price price;
+    };
+
+    std::vector<Estimate> estimates;
+    std::vector<Figure> discounts;
+};
+
 struct Rules {
     Controls controls;
     std::uint8_t gateway_killed = 0;
@@ -35,6 +47,7 @@ struct Rules {
     std::vector<CreditTree> credit;       // One, if the session has not carried this edition.
     std::uint32_t retired_exchanges = 0;  // One bit for each.
     Venues venues;
+    Lore lore;  // At the start of a session.
 };
 
 }  // namespace headroom

@@ -132,8 +132,8 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
     if (order.is_counted && (order.slot != slot || order.is_option != is_option)) [[unlikely]]
         clear(place, order, purse);
     if (is_option) order.figure = lot.mark.volatility;
-    // No mark shows the end of a discount, so a bid that holds one is marked at each look.
-    if (lot.span.is_jump() || (lot.discount != 0 && lot.feared > lot.needed)) [[unlikely]] {
+    // No mark shows the change of a discount, so a bid that has one is marked at each look.
+    if (lot.span.is_jump() || lot.discount != 0) [[unlikely]] {
         doubt(place, order);
     } else if (order.is_doubted) {
         forget_doubt(place, order);

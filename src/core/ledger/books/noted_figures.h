@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/rules.h"
 #include "records/figure_courses.h"
 #include "records/shard_records.h"
 
@@ -86,6 +87,13 @@ struct NotedFigures {
         std::vector<InstrumentId> stocks;
         for (const auto& [id, price] : outlived) stocks.push_back(id);
         return stocks;
+    }
+
+    [[nodiscard]] Lore lore() const {
+        Lore all;
+        for (const auto& [id, each] : guesses) all.estimates.push_back({id, each.move, each.price});
+        for (const auto& [id, each] : discounts) all.discounts.push_back({id, each.most});
+        return all;
     }
 };
 

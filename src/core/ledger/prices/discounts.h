@@ -28,6 +28,12 @@ public:
         return index < grown_at_.size() && grown_at_[index] > since_version;
     }
 
+    // The largest of late, for each unit.
+    [[nodiscard]] float of(InstrumentId option) const {
+        const auto found = all_.find(option);
+        return found != all_.end() ? found->second.of_late().most : 0;
+    }
+
     // These are in money, and count only lots that are held long.
     [[nodiscard]] double for_new_run(const Basis& basis) const;
     // What the room must lack, beyond what its run is known to have taken.

@@ -123,17 +123,23 @@ double doubted_gain(const HeldThrough& held, const Reference& reference, const M
     return gain;
 }
 
-// What lots that began at a doubted price have gained since, if that price proves true.
-double gain_of_unpriced(const records::StartingEquity& start, const Books& books,
-                        const Marks& marks) {
-    double gain = 0;
+// What lots that began at a doubted price have made since, if that price proves true.
+struct Unpriced {
+    double gains = 0;
+    double net = 0;
+};
+Unpriced made_by_unpriced(const records::StartingEquity& start, const Books& books,
+                          const Marks& marks) {
+    Unpriced made;
     for (const Lots& each : start.unpriced) {
         if (each.is_doubted == 0 || is_note(each)) continue;
         const Contract contract = books.reference().contract(each.instrument);
         const double present = Quote::of(each.instrument, contract, marks.ticks()).lot_value();
-        gain += std::max(0.0, static_cast<double>(each.quantity) * (present - each.shown));
+        const double gain = static_cast<double>(each.quantity) * (present - each.shown);
+        made.gains += std::max(0.0, gain);
+        made.net += gain;
     }
-    return gain;
+    return made;
 }
 
 }  // namespace
@@ -273,16 +279,24 @@ DailyLoss loss_since(const records::StartingEquity& start, const HeldThrough& he
                      const Books& books, const Marks& marks, AccountId id) {
     const AccountBook& book = books.account(id);
     double equity = to_double(book.cash);
+    double shown = equity;
     for (const Holding& each : priced_holdings(book, start)) {
         if (each.quantity == 0) continue;
         const LotWorth worth = lot_worth(each.instrument, books.reference(), marks);
         equity +=
             static_cast<double>(each.quantity) * (each.quantity > 0 ? worth.most : worth.least);
+        const Contract& contract = books.reference().contract(each.instrument);
+        shown += static_cast<double>(each.quantity) *
+                 (worth.least == worth.most
+                      ? worth.most
+                      : Quote::of(each.instrument, contract, marks.ticks()).lot_value());
     }
+    const Unpriced made = made_by_unpriced(start, books, marks);
     const double gain =
         marks.doubts.has_any(Grade::sudden) ? doubted_gain(held, books.reference(), marks) : 0;
-    return {start.priced - money_below(equity + gain_of_unpriced(start, books, marks)),
-            start.priced - money_below(equity - gain)};
+    return {start.priced - money_below(equity + made.gains),
+            start.priced - money_below(equity - gain),
+            start.priced - money_below(shown + made.net)};
 }
 
 }  // namespace headroom::ledger

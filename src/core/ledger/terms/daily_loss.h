@@ -37,10 +37,11 @@ void add_delivery(HeldThrough& held, const Adjustment& delivery, const Reference
 bool note_held(records::StartingEquity& start, const HeldThrough& held, const Books& books,
                const Marks& marks, AccountId id);
 
-// A price in doubt makes no loss in either, and nor do unpriced lots.
+// A price in doubt makes no loss in the first two, and nor do unpriced lots.
 struct DailyLoss {
     Money sure;
     Money believed;  // Without the gains that are in doubt.
+    Money shown;     // If every price is true.
 };
 DailyLoss loss_since(const records::StartingEquity& start, const HeldThrough& held,
                      const Books& books, const Marks& marks, AccountId id);

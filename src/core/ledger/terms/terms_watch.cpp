@@ -153,15 +153,16 @@ void TermsWatch::judge_loss(AccountId id, DailyLoss loss, Money limit,
     const Books& books = office_.books;
     const std::string_view name = books.reference().account_name(id);
     const bool is_sure = loss.sure >= limit;
+    const Money feared = std::max(loss.believed, loss.shown);
     if (is_latched(books.terms().book, id)) {
         if (books.watches().of(id, Watch::doubted_loss) == 0) return;
-        if (!is_sure && loss.believed < limit) {
+        if (!is_sure && feared < limit) {
             office_.host.log(Severity::warning,
                              fmt::format("account {} is within its daily loss again", name));
             return office_.commit(records::LossLifted{id});
         }
         if (!is_sure) return;
-    } else if (is_sure || loss.believed >= limit) {
+    } else if (is_sure || feared >= limit) {
         reached.accounts.push_back(id);
     } else {
         return;
@@ -171,8 +172,10 @@ void TermsWatch::judge_loss(AccountId id, DailyLoss loss, Money limit,
         Severity::alert,
         fmt::format("account {} has lost {:.2f} today, with a limit of {:.2f}, and may only close "
                     "until {}the day ends",
-                    name, to_double(is_sure ? loss.sure : loss.believed), to_double(limit),
-                    is_sure ? "" : "a gain that is in doubt proves true, or "));
+                    name, to_double(is_sure ? loss.sure : feared), to_double(limit),
+                    is_sure                  ? ""
+                    : loss.believed >= limit ? "a gain that is in doubt proves true, or "
+                                             : "a loss that is in doubt proves false, or "));
 }
 
 TermsView TermsWatch::view_of(const TermsQuery& query) const {

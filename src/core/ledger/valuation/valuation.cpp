@@ -111,6 +111,24 @@ struct AccountValuer {
                            });
     }
 
+    // A bid pays for all that it is above a discounted quote. As that may be false, it proves
+    // nothing.
+    void withhold_adopted_discounts() {
+        double most = 0;
+        for (const Lot& lot : basis.book.resting) {
+            if (lot.seat != adopted_seat || lot.side != Side::buy || lot.is_protective != 0)
+                continue;
+            const double discount = marks.discounts.of(lot.instrument);
+            if (discount == 0) continue;
+            const Contract contract =
+                marks.live(lot.instrument, basis.reference.contract(lot.instrument));
+            const double quoted = worth_of(contract, 1, marks) / contract.multiplier - discount;
+            most += static_cast<double>(lot.quantity) * contract.multiplier *
+                    std::clamp(lot.bid_max - quoted, 0.0, discount);
+        }
+        withhold(most);
+    }
+
     // Cover counts like adopted orders, which are all at its worst price. False if there is none.
     bool add_covered(model::Losses& use) {
         if (!model::has_groups(marks.model.source)) return false;
@@ -204,8 +222,7 @@ struct AccountValuer {
     }
 
     // What the market doesn't pay is no room, but the want of it proves no deficit either.
-    void withhold_discounts(double unearned) {
-        const double gain = marks.discounts.beyond_run(basis) - unearned;
+    void withhold(double gain) {
         if (gain <= 0) return;
         out.unseen += gain;
         model::for_scenarios([&](std::size_t scenario) { out.room[scenario] -= gain; });
@@ -397,7 +414,8 @@ struct AccountValuer {
         set_probes(book, has_cover);
         std::optional<model::Losses> with_gain;
         if (counted_gain > unearned) with_gain = out.room;
-        withhold_discounts(unearned);
+        withhold(marks.discounts.beyond_run(basis) - unearned);
+        withhold_adopted_discounts();
 
         const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
         const bool counts = out.largest_move >= basis.threshold || exposure.rest.size() > 0;
