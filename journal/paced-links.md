@@ -57,3 +57,29 @@ The second column was to show what pacing costs where it can't help. It follows 
 
 **The whole firm does not fit.** With 60 gateways at 2M orders/s, both builds lost their leases and denied over 93%, and fills of the paced one were up to 3.6 s late, which the audit counts as violations.
 Six carriers were too few for 220,000 packets a second, on cores that they shared with the agents.
+
+## Fewer bytes, and a pace for each kind of link
+
+[A second look](where-the-time-goes-on-separate-machines.md#a-second-look) found leaders, keepers and relays still at 50 to 80 MB/s. What the nodes of a small `day` wrote to their sockets was recorded, and compressed in pieces of 2 to 60 kB. The part that is left:
+
+| Link | Without its zero bytes | LZ4 | LZ4 with the link's history | Zstandard, level 1 |
+| --- | --- | --- | --- | --- |
+| Leader to gateway | 0.70 | 0.55 | 0.49 | 0.46 |
+| Gateway to leader | 0.50 | 0.40 | 0.38 | 0.38 |
+| Gateway to exchange; back | 0.47; 0.59 | 0.44; 0.49 | 0.41; 0.41 | 0.26; 0.31 |
+| Gateway to keeper; leader to keeper | 1.08; 0.73 | 0.76; 0.66 | 0.72; 0.60 | 0.64; 0.54 |
+| Relay to gateway | 0.72 | 0.93 | 0.77 | 0.65 |
+| MB/s on one core | not timed | 500 to 1,700 | not timed | 190 to 390 |
+
+**Plain LZ4 was chosen, on links that gather.** It needs no state and no new layout of any message, and gives about what terms of 7 bytes would have. Zstandard would take a fifth of a leader's front.
+Prices don't compress, so they got [a shorter tick](price-traffic.md#four-bytes-and-fewer-pings). The cost: a packet's length now depends on its contents, which tells a little to someone who can both send orders and watch the firm's own network.
+
+One cap of 5 ms had held a leader's appends and an exchange's fills as long as any gateway's report, though those links are few. They now wait at most 1.5 ms. A gateway's saves wait up to 12 ms, at one and a half times the queue.
+And a report that waited for its packet was up to a gap old when it left. A gateway now makes it when the link opens (`Host::is_holding`), so that several become one.
+
+| Other option | Outcome |
+| --- | --- |
+| Fixed gaps on any slow link | They were the trials in [the third look](where-the-time-goes-on-separate-machines.md#a-third-look). They hold messages on an idle link too, where today a gap in prices counts within 5 ms. |
+| 8 ms for orders | An exchange wrote 8,900 times a second in place of 12,000, and its fills were no sooner. Every order would reach its venue later. |
+| A word in every beat on a slow link; a quarter as many asks; Reno | Nothing that those runs can show. |
+| One report and one message for each ledger node | Not built. A node's shards already share a connection and its packets, and at full size a node leads one shard. |

@@ -60,6 +60,17 @@ Counting visits exposed a flaw with a lender that is near but sleeps. In the mid
 
 `experiments/far_split_trials.patch` has the switches and the replay.
 
-## What is left
+## Netting within the check
 
-The check takes each order's whole charge until the agent has read it, so a market maker's burst needs twice its room. Netting within the check would gain a quarter to two fifths, by the replay.
+The check takes each order's whole charge until the agent has read it, so a market maker's burst needs twice its room. By the replay, netting within the check would gain a quarter to two fifths.
+
+**With the real nodes it could gain an eighth.** `experiments/netting_at_once.patch` lets the agent read and settle each order before the next is checked, which stands in for a check that nets by itself. With the command above, in orders denied as `budget_elsewhere`:
+
+| Workload, seed | Today | Netted at once |
+| --- | --- | --- |
+| `day`, 9521 | 25,865 | 22,410 |
+| `day`, 9525 | 16,805 | 15,527 |
+| `full`, 9523 | 16,877 | 14,619 |
+
+That is 4,000 to 11,000 per million, where separate machines lose hundreds of thousands to late words. The agent nets only an account that is short, so a check could do a little better in a first burst.
+It was not built. The check would have to price the ring's unread orders by scenario, and know which of them the agent has already given back.

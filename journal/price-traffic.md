@@ -77,3 +77,19 @@ waits for them. Whether one would help was not tried, nor was a machine for the 
 
 - Streaming from one relay made a gateway's proofs about 1 ms older between a slow feed's batches. Pings to the two relays now keep apart, which won that back.
 - That showed in a test of a leader's loss, which allowed 8 refusals. With its start moved across the pings' phases, the old code gave 8 to 12, so the test now tries eight phases and allows 12.
+
+## Four bytes, and fewer pings
+
+On 78 machines a relay still sent 58 to 82 MB/s, in 14,000 to 20,000 writes a second. A subscriber judged its stream late by a fixed 6 ms, which on a slow link it always was. So it pinged both relays every 8 ms, and the spare relay's answers repeated the stream.
+
+| Change | Its gain |
+| --- | --- |
+| A price in whole cents takes 4 bytes. That is 97% of the ticks of `day`. | 51 MB/s fell to 30 at `peak`, in single runs. On one machine every agent reads half as much. |
+| The stream is late only once an answer could be newer, and the spare relay is otherwise asked every 60 ms | Not measured alone at full size. With the shorter tick, a relay sent 34 to 36 MB/s. |
+| The pace grows by one and a half times a short queue, and not by half | In its trial, with a fixed pace of 3 to 6 ms, a gateway's round trip to its relay was 1.8 to 4.7 ms, against 5.8 to 10.5. |
+
+At half the queue, the pace that a relay can keep up needed a standing queue of twice that pace. A relay has never queued prices itself, as a message is made from the tape when it is due. The queue was its machine's.
+
+A tick has 13 bits of index, and a larger index turns a page for 4 bytes more. So two million names cost no more than before. A bitmap of names would have saved a further fifth at a pace of 6 ms, and cost more than it saved at the pace of one machine.
+
+The first version allowed for the way on quick links too, and so pinged up to 2 ms later there. A test of a stall in a slide then found prices stale. The allowance now begins at a round trip of about 1 ms.

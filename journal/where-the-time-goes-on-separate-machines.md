@@ -121,3 +121,31 @@ Not run: `chaos`, power cuts, and 120 gateways.
 
 The question: which of packets, bytes and stalls makes prices and words late, and at what gap for each kind of link are they youngest? What do compression, fewer pings and reports that are made just in time gain, each alone?
 Mock machines can't tell, since what a packet and a byte cost there is our own guess, and the whole firm does not fit.
+
+78 machines: 60 of three cores and 18 of four, with an idle round trip of 1.2 to 2.1 ms. All runs are single, of 4 or 5 s, and of 97161919 with switches. None had a violation, or an approval over the true limit.
+*Lean* is LZ4, the tick of four bytes, fewer pings, reports made just in time, and 1 ms within the centre. Gaps are for a gateway's links to leaders, exchanges, keepers and relays. Times are medians, in ms:
+
+| | Denied per million | Cores stolen | MB/s out: leader; relay | Writes/s: keeper; exchange | Prices' age: gateway; leader | Trip to a relay | Settled, at a gateway | A save |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `day` 9511, as it was, with a centre of 16 | 367,600 | 14 | 38; 82 | 10,600; 10,600 | 11.5; 20 | 5.8 | 50 | 13 |
+| As it was | 658,800 | 18 | 37; 58 | 10,400; 10,200 | 14.7; 21 | 9.4 | 59 | 14 |
+| Lean | 493,200 | 19 | 22; 35 | 10,300; 12,000 | 12.6; 22 | 7.1 | 59 | 14 |
+| Lean, gaps of 6, 8, 12 and 3 | 572,500 | 17 | 25; 41 | 5,500; 8,900 | 9.4; 17 | 2.9 | 50 | 19 |
+| That, a word in each beat, and the empty check on a tenth of the machines | 466,700 | 23 | 23; 40 | 5,700; 8,800 | 10.5; 20 | 4.2 | 55 | 18 |
+| `peak` 9512, as it was | 24,500 | 36 | 26; 43 | 6,100; 6,200 | 14.7; 20 | 10.5 | 76 | 37 |
+| Lean | 12,800 | 30 | 14; 34 | 5,100; 8,500 | 11.5; 16 | 5.8 | 55 | 41 |
+| Lean, gaps of 3, 5, 10 and 2 | 37,300 | 33 | 13; 32 | 4,700; 9,700 | 12.6; 23 | 5.8 | 63 | 37 |
+| Lean, gaps of 5, 8, 12 and 4 | 13,800 | 33 | 14; 30 | 4,900; 7,800 | 10.5; 16 | 4.7 | 46 | 31 |
+| Those gaps, with no LZ4, long ticks and early reports | 13,600 | 29 | 26; 51 | 3,300; 8,100 | 10.5; 18 | 3.4 | 84 | 54 |
+| Lean, gaps of 8, 8, 12 and 6, a quarter of the asks, and no gap or LZ4 within the centre | 13,700 | 27 | 22; 28 | 3,200; 7,800 | 8.4; 11 | 1.8 | 76 | 60 |
+
+**The bytes halve and prices are 2 to 6 ms younger, but these runs show no gain in denials.** One build lost 368,000 and 659,000 per million on one seed, by which hosts were crowded. So no change's gain could be taken alone. The guess that relays made the word late was mostly wrong:
+
+- **The word's 50 ms have many parts.** On `day`, a leader's prices are 17 to 20 ms old when it looks, of which 5 to 9 pass behind its own reading and reviews. It then waits 11 ms for gateways, since among sixty some host is always stalled. The word's way to a gateway and the doubt between clocks make the other 20.
+- **A slow keeper stops the word.** A leader vouches only while its saves take under twice `price_grace`. Where hosts took two cores from two keepers, the word was 76 to 84 ms old however young the prices.
+- **A host stalls a machine that uses all of its cores.** Four more runs kept every idle central core spinning, in the hope that waking them was the cost. Every such machine then lost 0.6 cores, the word was 67 to 84 ms old, and 493,000 to 612,000 were denied.
+  The bench had put the risk workers beside the feeds, whose lead then changed several times a second. They now go beside standbys. That is the bench's own gain.
+
+## A fourth look
+
+The question: on merged main, with the lighter links and the leaders' and agents' changes, what is denied beside 3fc5d14 on the same machines? Does a power cut of a leader's machine and of a gateway's in a shock break a promise? And what gives way first at 4M orders/s on 120 gateways?
