@@ -74,7 +74,7 @@ Six carriers were too few for 220,000 packets a second, on cores that they share
 **Plain LZ4 was chosen, on links that gather.** It needs no state and no new layout of any message, and gives about what terms of 7 bytes would have. Zstandard would take a fifth of a leader's front.
 Prices don't compress, so they got [a shorter tick](price-traffic.md#four-bytes-and-fewer-pings). The cost: a packet's length now depends on its contents, which tells a little to someone who can both send orders and watch the firm's own network.
 
-One cap of 5 ms had held a leader's appends and an exchange's fills as long as any gateway's report, though those links are few. They now wait at most 1.5 ms. A gateway's saves wait up to 12 ms, at one and a half times the queue.
+One cap of 5 ms had held a leader's appends and an exchange's fills as long as any gateway's report, though those links are few. They now wait at most 1.5 ms. A gateway's saves wait up to 12 ms, at one and a half times the queue, unless answers wait for them.
 And a report that waited for its packet was up to a gap old when it left. A gateway now makes it when the link opens (`Host::is_holding`), so that several become one.
 
 | Other option | Outcome |

@@ -90,6 +90,6 @@ On 78 machines a relay still sent 58 to 82 MB/s, in 14,000 to 20,000 writes a se
 
 At half the queue, the pace that a relay can keep up needed a standing queue of twice that pace. A relay has never queued prices itself, as a message is made from the tape when it is due. The queue was its machine's.
 
-A tick has 13 bits of index, and a larger index turns a page for 4 bytes more. So two million names cost no more than before. A bitmap of names would have saved a further fifth at a pace of 6 ms, and cost more than it saved at the pace of one machine.
+A tick has 13 bits of index, and a larger index turns a page for 4 bytes more. So two million names cost no more than before. By arithmetic, a bitmap of names would save a further fifth at a pace of 6 ms, and cost more than it saved at the pace of one machine.
 
 The first version allowed for the way on quick links too, and so pinged up to 2 ms later there. A test of a stall in a slide then found prices stale. The allowance now begins at a round trip of about 1 ms.

@@ -144,7 +144,7 @@ Mock machines can't tell, since what a packet and a byte cost there is our own g
 - **The word's 50 ms have many parts.** On `day`, a leader's prices are 17 to 20 ms old when it looks, of which 5 to 9 pass behind its own reading and reviews. It then waits 11 ms for gateways, since among sixty some host is always stalled. The word's way to a gateway and the doubt between clocks make the other 20.
 - **A slow keeper stops the word.** A leader vouches only while its saves take under twice `price_grace`. Where hosts took two cores from two keepers, the word was 76 to 84 ms old however young the prices.
 - **A host stalls a machine that uses all of its cores.** Four more runs kept every idle central core spinning, in the hope that waking them was the cost. Every such machine then lost 0.6 cores, the word was 67 to 84 ms old, and 493,000 to 612,000 were denied.
-  The bench had put the risk workers beside the feeds, whose lead then changed several times a second. They now go beside standbys. That is the bench's own gain.
+  The bench had put the risk workers beside the feeds, which so lost 0.15 cores each. They now go beside standbys. Any gain from that is the bench's own.
 
 ## A fourth look
 

@@ -52,6 +52,16 @@ TEST(Pace, AQueueHoldsSavesLongestAndTheCentresOwnLinksLeast) {
     EXPECT_NEAR(writes_between(Role::ledger, Role::keeper), 667, 1);
 }
 
+TEST(Pace, SavesThatAnswersAwaitAreHeldNoLongerThanOrders) {
+    const auto patience = Pace::patience_between(Role::gateway, Role::keeper, true);
+    EXPECT_NEAR(writes_with(
+                    [](Duration) {
+                        return RoundTrips{1500us, 1s};
+                    },
+                    100us, patience),
+                200, 1);
+}
+
 TEST(Pace, SavesAreHardlyHeldOnALongEmptyLinkEither) {
     bool has_queued = false;
     const auto trips_at = [&](Duration gap) {

@@ -239,6 +239,7 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     for (std::uint32_t index = 0; file.feeds == 0 && index < 2; ++index)
         options.addresses[{Role::feed, index}] = file.address({Role::feed, index});
     options.dial_nearby = file.shared_memory;
+    options.answers_await_saves = file.settings.answer_when != AnswerWhen::recorded;
     if (self.role == Role::tool) return options;
     options.terms.merge(reported_terms(file, self));
     if (self.role == Role::keeper || self.role == Role::ledger || self.role == Role::archiver) {

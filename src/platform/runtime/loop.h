@@ -58,6 +58,7 @@ struct LoopOptions {
     std::filesystem::path revoked_folder;  // If not empty, revocations are kept there.
     // If set, a frame that fails it ends its connection. `holder` is whose key the sender showed.
     bool (*may_send)(NodeId holder, NodeId to, Frame frame) = nullptr;
+    bool answers_await_saves = false;  // See pace.h.
 };
 
 // For a thread that calls turn() itself: asks the kernel for exact timers and short slices.

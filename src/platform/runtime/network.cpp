@@ -52,6 +52,7 @@ Network::Network(Receiver& receiver, Poller& poller, const Identity& self,
       self_(self),
       queue_bytes_max_(options.queue_bytes_max),
       dials_nearby_(options.dial_nearby),
+      answers_await_saves_(options.answers_await_saves),
       locator_(options.locator),
       may_send_(options.may_send),
       hop_(options.hop_min) {}
@@ -260,7 +261,7 @@ Instant Network::flush(Instant now) {
 Network::Peer& Network::peer(NodeId id) {
     std::unique_ptr<Peer>& peer = peers_[key_of(id)];
     if (peer) return *peer;
-    const Pace pace(Pace::patience_between(self_.node.role, id.role));
+    const Pace pace(Pace::patience_between(self_.node.role, id.role, answers_await_saves_));
     peer = std::make_unique<Peer>(Peer{.id = id, .pace = pace});
     return *peer;
 }

@@ -124,6 +124,7 @@ private:
     Identity self_;
     std::size_t queue_bytes_max_;
     bool dials_nearby_;
+    bool answers_await_saves_;
     std::shared_ptr<Locator> locator_;
     decltype(LoopOptions::may_send) may_send_;
     Hop hop_;

@@ -31,10 +31,11 @@ public:
     };
     // The few links within the centre make few packets, and all gateways wait for them. A gateway's
     // saves make most of a keeper's packets, and every shard's appends queue behind those.
-    static constexpr Patience patience_between(Role one, Role other) {
+    static constexpr Patience patience_between(Role one, Role other,
+                                               bool answers_await_saves = false) {
         if (one != Role::gateway && other != Role::gateway) return {.gap_max = 1500us};
-        if (one == Role::keeper || other == Role::keeper) return {1.5, 10, 12ms};
-        return {};
+        const bool carries_saves = one == Role::keeper || other == Role::keeper;
+        return carries_saves && !answers_await_saves ? Patience{1.5, 10, 12ms} : Patience{};
     }
 
     explicit Pace(Patience patience) : patience_(patience) {}
