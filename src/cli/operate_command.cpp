@@ -12,6 +12,7 @@
 #include "operate/explain.h"
 #include "operate/export.h"
 #include "operate/locates.h"
+#include "operate/moves.h"
 #include "operate/request.h"
 #include "operate/shadow_report.h"
 #include "operate/stream.h"
@@ -30,6 +31,9 @@ struct OperateArguments {
     std::map<std::string, std::string> fields;
     csv::ReferenceFiles files;
     std::string subject;
+    std::vector<std::string> names;
+    std::uint32_t shard = 0;
+    bool takes_fair_share = false;
     bool as_operator = false;
     bool deletes = false;
     bool is_cl_ord_id = false;
@@ -272,6 +276,46 @@ Result<int> run_shadow_report(Session& session, OperateArguments& arguments) {
     });
 }
 
+Result<operate::MovePlan> plan_move(Session& session, const OperateArguments& arguments) {
+    if (arguments.takes_fair_share != arguments.names.empty())
+        return failure("name the accounts, or else give --fair-share");
+    if (arguments.takes_fair_share)
+        return operate::plan_fair_share(session, arguments.shard, arguments.timeout());
+    if (auto fresh = session.refresh(arguments.timeout()); !fresh)
+        return tl::unexpected(fresh.error());
+    std::set<AccountId> ids;
+    for (const std::string& name : arguments.names) {
+        const auto id = session.reference()->find_account(name);
+        if (!id) return failure("there is no account '{}'", name);
+        ids.insert(*id);
+    }
+    return operate::MovePlan{arguments.shard, {ids.begin(), ids.end()}};
+}
+
+Result<int> run_move(Session& session, OperateArguments& arguments) {
+    sign(session, arguments);
+    const operate::MoveOrder order{arguments.fields["who"], arguments.fields["why"],
+                                   arguments.timeout(),
+                                   [](const std::string& line) { print(line + "\n"); }};
+    return plan_move(session, arguments)
+        .and_then([&](const auto& plan) { return operate::move_accounts(session, plan, order); })
+        .map([&](std::size_t moved) {
+            return moved != 0
+                       ? 0
+                       : print(fmt::format("nothing needs to move to shard {}\n", arguments.shard));
+        });
+}
+
+void add_move(Builder& builder) {
+    CLI::App& command =
+        builder.add("move-accounts", "Move accounts to another shard, while they trade", run_move);
+    command.add_option("accounts", builder.arguments().names, "Their names");
+    command.add_option("--to", builder.arguments().shard, "The shard's number")->required();
+    command.add_flag("--fair-share", builder.arguments().takes_fair_share,
+                     "In place of names: as many as give it an equal share");
+    builder.add_notes(command);
+}
+
 void add_readers(Builder& builder) {
     CLI::App& stream =
         builder.add("stream", "Print each decision and fill once, as lines of JSON", run_stream);
@@ -410,6 +454,7 @@ void add_actions(Builder& builder) {
 void add_operate_commands(Commands& commands) {
     Builder builder(commands);
     add_actions(builder);
+    add_move(builder);
     add_readers(builder);
     std::string& subject = builder.arguments().subject;
     builder

@@ -24,6 +24,7 @@ Result<int> run_seeds(const sim::Campaign& campaign) {
         fmt::print(
             "{} orders, {} approved; {} faults, {} gateways reclaimed, {} ledger takeovers\n",
             tally.orders, tally.approved, tally.faults, tally.reclaims, tally.takeovers);
+        if (tally.moves != 0) fmt::print("{} accounts moved between shards\n", tally.moves);
         if (tally.failures == 0) return 0;
         fmt::print("To see one again: headroom simulate --seed N --verbose\n");
         return 1;

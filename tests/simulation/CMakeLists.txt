@@ -16,3 +16,8 @@ set_tests_properties(simulation_clearer_seeds PROPERTIES PROCESSORS 8 COST 20)
 add_test(NAME simulation_adapter_seeds
          COMMAND headroom simulate --seed 5000000001 --seeds 200 --jobs 8)
 set_tests_properties(simulation_adapter_seeds PROPERTIES PROCESSORS 8 COST 60)
+add_test(NAME simulation_moving_seeds COMMAND headroom simulate --seed 700000001 --seeds 120 --jobs 8)
+add_test(NAME simulation_adapter_moving_seeds
+         COMMAND headroom simulate --seed 6700000001 --seeds 40 --jobs 8)
+set_tests_properties(simulation_moving_seeds simulation_adapter_moving_seeds
+                     PROPERTIES PROCESSORS 8 COST 40)

@@ -27,3 +27,7 @@ add_test(NAME added_venue COMMAND Python3::Interpreter -B
          ${CMAKE_CURRENT_SOURCE_DIR}/added_venue_test.py $<TARGET_FILE:headroom>
          $<TARGET_FILE:quickfix_venue>)
 headroom_live(added_venue)
+add_test(NAME added_shard COMMAND Python3::Interpreter -B
+         ${CMAKE_CURRENT_SOURCE_DIR}/added_shard_test.py $<TARGET_FILE:headroom>
+         $<TARGET_FILE:quickfix_venue>)
+headroom_live(added_shard)

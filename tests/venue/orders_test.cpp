@@ -177,6 +177,10 @@ TEST_F(Orders, MalformedMessagesAreRejected) {
     exchange_->on_message(now_, gateway, {OrderBatch::type, Buffer{1}});
     tell(gateway, OrderBatch{login, 0, 0, {{.kind = RequestKind{9}}}});
     tell(gateway, OrderBatch{});
+    tell(ledger, DropConfirm{.shard = shards_max});
+    tell(ledger, CloseLogin{.shard = shards_max});
+    EXPECT_EQ(rejected_frames_, 5);
+    // That shard may just have been added, on a ledger node that has others too.
     tell(ledger, DropConfirm{.shard = 2});
     tell(ledger, CloseLogin{.shard = 2});
     EXPECT_EQ(rejected_frames_, 5);

@@ -144,7 +144,7 @@ struct Gateway::Parts {
     void await_names() {
         const auto has_heard_all = [this] {
             for (std::size_t shard = 0; shard < unheard.size(); ++shard) {
-                if (shard >= core.board().shards.size() ||
+                if (!core.board().is_in_use(shard) ||
                     core.board().shards[shard].lease_until.load() != Instant{})
                     unheard.reset(shard);
             }
@@ -199,10 +199,7 @@ bool Gateway::ready() const {
 bool Gateway::is_revoked() const { return parts_->member->loop().is_revoked(); }
 bool Gateway::has_leases() const {
     const gateway::Board& board = parts_->core.board();
-    return !parts_->is_forked() && board.exchanges_tried.load() &&
-           std::ranges::all_of(board.shards, [now = runtime::now()](const auto& shard) {
-               return now < shard.lease_until.load();
-           });
+    return !parts_->is_forked() && board.exchanges_tried.load() && board.has_leases(runtime::now());
 }
 bool Gateway::wait_until_ready(Duration timeout) const {
     return wait_until(timeout, [this] { return ready(); });
@@ -225,7 +222,8 @@ std::optional<AccountId> Gateway::find_account(std::string_view name) {
 }
 std::optional<InstrumentId> Gateway::find_instrument(std::string_view symbol) {
     parts_->await_names();
-    if (parts_->unheard.count() == parts_->core.board().shards.size()) return std::nullopt;
+    if (parts_->unheard.count() >= parts_->core.board().topology.founding_shards())
+        return std::nullopt;
     return parts_->latest_reference().find_instrument(symbol);
 }
 std::string_view Gateway::desk_of(AccountId account) {

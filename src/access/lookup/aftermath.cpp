@@ -11,6 +11,7 @@ OrderId order_id_of(const records::Record& record) {
 
 Result<> Aftermath::apply(Bytes entry) {
     return records::for_each_record(entry, [this]<class Record>(const Record& record) {
+        custody_.take(record);
         if constexpr (std::is_same_v<Record, records::Joined>) {
             on_joined(record.incarnation);
         } else if constexpr (std::is_same_v<Record, records::Sealed>) {
@@ -134,6 +135,12 @@ bool Aftermath::has_reclaimed(std::uint64_t serial, AccountId account) const {
     const auto found = trading_.find(serial);
     return found != trading_.end() && reclaimed(found->second.instrument) &&
            may_be_of(serial, account);
+}
+
+std::optional<AccountId> Aftermath::account_of(const Token& token) const {
+    const auto found = trading_.find(token.serial);
+    if (token.incarnation != incarnation_ || found == trading_.end()) return std::nullopt;
+    return found->second.place;
 }
 
 bool Aftermath::may_be_of(std::uint64_t serial, AccountId account) const {

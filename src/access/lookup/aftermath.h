@@ -4,10 +4,10 @@
 
 #include <map>
 #include <set>
+#include "lookup/trail.h"
 
 #include "lookup/question.h"
 #include "records/listed_approval.h"
-#include "records/shard_records.h"
 
 namespace headroom::lookup {
 
@@ -17,7 +17,7 @@ OrderId order_id_of(const records::Record& record);
 class Aftermath {
 public:
     Aftermath(Incarnation incarnation, std::uint32_t exchanges)
-        : incarnation_(incarnation), exchanges_(exchanges) {}
+        : incarnation_(incarnation), exchanges_(exchanges), custody_(incarnation) {}
 
     // Takes the journal's entries in order.
     Result<> apply(Bytes entry);
@@ -25,6 +25,7 @@ public:
     // Entries are missing here. That matters unless the incarnation joined after them.
     void note_loss() { whole_ = sealed_ = false; }
 
+    [[nodiscard]] const Custody& custody() const { return custody_; }
     [[nodiscard]] bool has_every_trade() const { return whole_; }
     // Nothing is missing after the seal, which is where the exchanges' lists are.
     [[nodiscard]] bool sealed() const { return sealed_; }
@@ -57,6 +58,8 @@ public:
     [[nodiscard]] bool has_traded(std::uint64_t serial) const { return trading_.contains(serial); }
     // The same, and its exchange has listed its orders. `account` may be any_account.
     [[nodiscard]] bool has_reclaimed(std::uint64_t serial, AccountId account) const;
+    // If anything has filled or rested under the token.
+    [[nodiscard]] std::optional<AccountId> account_of(const Token& token) const;
     // Nothing under the serial is another account's.
     [[nodiscard]] bool may_be_of(std::uint64_t serial, AccountId account) const;
     // Sets what rests and what has filled under the token of the outcome's answer.
@@ -90,6 +93,7 @@ private:
 
     Incarnation incarnation_;
     std::uint32_t exchanges_;
+    Custody custody_;
     bool joined_ = false;
     bool whole_ = true;
     bool sealed_ = false;

@@ -40,7 +40,30 @@ Reply trading_in(const Aftermath& aftermath, const Question& question) {
 Reply Inquest::ask(const Question& question, const ExchangeOf& exchange_of) {
     if (!exchange_of_) exchange_of_ = exchange_of;
     if (question.account == any_account) return ask_any_shard(question);
-    return ask(question, settings_.topology.shard_of(without_generation(question.account)));
+    return ask_by_account(question, question.account);
+}
+
+// An entry that releases the account comes before any that would settle its orders there.
+Reply Inquest::ask_by_account(const Question& question, AccountId account) {
+    account = without_generation(account);
+    Trail trail{Placement(settings_.topology).first_shard_of(account)};
+    for (std::uint32_t moves = 0; const auto number = number_of(trail);) {
+        if (!shard_at(*number).pass.aftermath.custody().follow(account, trail, moves))
+            return ask(question, *number);
+    }
+    return {};
+}
+
+std::optional<std::uint32_t> Inquest::number_of(const Trail& trail) {
+    if (trail.hops.empty()) return trail.first_shard;
+    const std::size_t place = std::ranges::find(trails_, trail) - trails_.begin();
+    if (shards_max + place >= trails_max) return std::nullopt;
+    if (place == trails_.size()) trails_.push_back(trail);
+    return shards_max + place;
+}
+
+Trail Inquest::trail_of(std::uint32_t number) const {
+    return number < shards_max ? Trail{number} : trails_[number - shards_max];
 }
 
 // A place beyond the end is one of an earlier inquest's.
@@ -58,25 +81,41 @@ Reply Inquest::changes_from(std::uint64_t first) const {
 // Without its record, every shard must speak, and the one that knows most of it is its own.
 Reply Inquest::ask_any_shard(const Question& question) {
     const auto found = searches_.find(question.id);
-    if (found != searches_.end() && found->second.record) {
-        return ask(question,
-                   settings_.topology.shard_of(without_generation(found->second.record->account)));
-    }
+    if (found != searches_.end() && found->second.record)
+        return ask_by_account(question, found->second.record->account);
     std::vector<Reply> replies;
-    for (std::uint32_t number = 0; number < settings_.topology.shards; ++number) {
-        replies.push_back(ask(question, number));
+    std::vector<Trail> trails;
+    for (std::uint32_t shard = 0; shard < settings_.topology.founding_shards(); ++shard)
+        trails.push_back({shard});
+    for (std::size_t next = 0; next < trails.size(); ++next) {
+        const auto number = number_of(trails[next]);
+        if (!number) return {};
+        replies.push_back(ask(question, *number));
+        for (Trail& further : shards_.at(*number).pass.aftermath.custody().beyond(trails[next])) {
+            if (std::ranges::count(trails, further) == 0) trails.push_back(std::move(further));
+        }
     }
-    return std::ranges::max(replies, {}, [](const Reply& reply) {
+    Reply best = std::ranges::max(replies, {}, [](const Reply& reply) {
         const Outcome& outcome = reply.outcome;
         return std::tuple(!reply.trades.empty(), outcome.resting > 0, outcome.fate == Fate::unknown,
                           outcome.fate != Fate::absent);
     });
+    if (trails.size() == settings_.topology.founding_shards()) return best;
+    // Each trail that its account was on knows a part of it.
+    for (const auto& [number, shard] : shards_) {
+        const Token& token =
+            best.outcome.fate == Fate::approved ? best.outcome.answer.token : question.token;
+        if (const auto account = shard.pass.aftermath.account_of(token))
+            return ask_by_account(question, *account);
+    }
+    return best;
 }
 
 Inquest::Shard& Inquest::shard_at(std::uint32_t number) {
     if (const auto found = shards_.find(number); found != shards_.end()) return found->second;
-    Pass pass = open_pass(number, {archive::about_life(incarnation_), archive::about_retirements(),
-                                   archive::about_joinings(gateway_of(incarnation_))});
+    Pass pass = open_pass(
+        number, {archive::about_life(incarnation_), archive::about_retirements(),
+                 archive::about_moves(), archive::about_joinings(gateway_of(incarnation_))});
     return shards_.emplace(number, Shard{std::move(pass), Salvage(incarnation_)}).first->second;
 }
 
@@ -217,10 +256,10 @@ Reply Inquest::follow_without_list(const Question& question, Shard& shard) {
     return reply;
 }
 
-Inquest::Pass Inquest::open_pass(std::uint32_t shard, journal::Sieve sieve) const {
+Inquest::Pass Inquest::open_pass(std::uint32_t number, journal::Sieve sieve) const {
     journal::condense(sieve, serial_ranges_max);
     return {Aftermath(incarnation_, settings_.topology.founding_exchanges()), sieve,
-            open_(journal::journal_of_shard(shard), 1, sieve)};
+            open_trail(open_, trail_of(number), sieve)};
 }
 
 bool Inquest::Shard::knows(const journal::Mark& trades) {

@@ -49,7 +49,9 @@ public:
 
 private:
     // Only an account's own shard hears of its orders, so another's reclaim proves nothing.
-    using Shards = std::bitset<shards_max>;
+    // A shard's own journal has its number, and trails with hops have the later ones.
+    static constexpr std::size_t trails_max = 256;
+    using Shards = std::bitset<trails_max>;
     // What held when a scan began, and so makes sure that it leaves nothing out.
     struct Proof {
         bool vouched = false;
@@ -95,6 +97,10 @@ private:
 
     Reply ask_any_shard(const Question& question);
     Reply ask(const Question& question, std::uint32_t number);
+    Reply ask_by_account(const Question& question, AccountId account);
+    // Empty if there are too many.
+    std::optional<std::uint32_t> number_of(const Trail& trail);
+    [[nodiscard]] Trail trail_of(std::uint32_t number) const;
     Shard& shard_at(std::uint32_t number);
     // Empty if only a search can tell.
     static std::optional<Reply> follow(const Question& question, Shard& shard);
@@ -103,7 +109,7 @@ private:
     Search* search_for(const Question& question);
     void drop_search(const OrderId& id);
     static Reply follow_without_list(const Question& question, Shard& shard);
-    [[nodiscard]] Pass open_pass(std::uint32_t shard, journal::Sieve sieve) const;
+    [[nodiscard]] Pass open_pass(std::uint32_t number, journal::Sieve sieve) const;
     Result<std::size_t> advance(Instant now, std::uint32_t number, std::size_t entries_max);
     // For the orders in this instrument, or in any.
     [[nodiscard]] bool is_reclaimed(const Pass& pass, std::optional<InstrumentId> instrument) const;
@@ -129,6 +135,7 @@ private:
     // For each of those, and for each amend in here: its own amends, by serial.
     std::map<std::uint64_t, std::map<std::uint64_t, records::Record>> amends_;
     std::map<std::uint32_t, Shard> shards_;
+    std::vector<Trail> trails_;          // Those with hops.
     std::deque<std::uint64_t> changed_;  // The latest serials.
     std::uint64_t changes_end_ = 0;
 

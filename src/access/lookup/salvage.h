@@ -12,9 +12,6 @@
 
 namespace headroom::lookup {
 
-using OpenReader = std::function<std::unique_ptr<journal::Reader>(
-    journal::JournalId, journal::Index first, journal::Sieve)>;
-
 class Salvage {
 public:
     explicit Salvage(Incarnation incarnation) : incarnation_(incarnation) {}

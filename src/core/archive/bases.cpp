@@ -34,7 +34,8 @@ void Bases::on_tick(Instant now) {
 }
 
 bool Bases::cover(std::uint32_t shard, journal::Index entry) {
-    if (shard >= shards_.size()) return true;
+    if (shard >= shards_.size())
+        return shard >= shards_max;  // An added one must wait for a restart.
     shards_[shard].wanted = std::max(shards_[shard].wanted, entry);
     return shards_[shard].checkpoints.on_disk() >= entry;
 }

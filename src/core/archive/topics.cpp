@@ -73,7 +73,11 @@ Result<> Marker::add_shard_entry(Bytes entry) {
             add(about_runs(ms, ms));
         } else if constexpr (std::is_same_v<Record, records::VenueNamed>) {
             for (const NamedEvent& named : record.names) add(about_token(named.event.token));
-        } else if constexpr (std::is_same_v<Record, records::Dropped>) {
+        } else if constexpr (std::is_same_v<Record, records::AccountsReleased> ||
+                             std::is_same_v<Record, records::AccountsAdopted>) {
+            add(about_moves());
+        } else if constexpr (std::is_same_v<Record, records::Dropped> ||
+                             std::is_same_v<Record, records::EventsPassed>) {
             for (const DropEvent& event : record.events) {
                 if (event.kind == DropKind::executed) continue;
                 const bool trades = event.kind == DropKind::fill ||

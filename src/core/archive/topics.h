@@ -44,6 +44,9 @@ constexpr Mark about_reassignments() { return {10}; }
 // In a shard's: the commands that retired exchanges.
 constexpr Mark about_retirements() { return {11}; }
 
+// In a shard's: releases and adoptions of accounts.
+constexpr Mark about_moves() { return {12}; }
+
 // Gathers the marks of one block.
 class Marker {
 public:

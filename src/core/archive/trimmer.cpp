@@ -61,6 +61,7 @@ Index Trimmer::safe(JournalId journal) const {
 // A leader takes no checkpoints, so the oldest doesn't count. A replica that is left behind takes
 // a peer's, or else replays from the archive.
 Index Trimmer::checkpointed(Instant now, std::uint32_t shard) const {
+    if (shard >= checkpoints_.size()) return 0;  // It was added after this node started.
     std::vector<Index> indexes;
     for (const auto& [node, checkpoint] : checkpoints_[shard]) {
         if (now - checkpoint.heard_at <= believed_for) indexes.push_back(checkpoint.on_disk);

@@ -124,6 +124,9 @@ void Scribe::write_singles(Instant now, Changes& changes) {
     if (const auto& counted = books_.clearing.counted_traders(); counted_traders_ != counted) {
         changes.put(table::singles, table::counted_traders, counted_traders_.emplace(counted));
     }
+    const Placement& placement = books_.clearing.placement();
+    if (std::exchange(moves_, placement.moves()) != placement.moves())
+        changes.put(table::singles, table::moved, placement.rows());
     scratch_.clear();
     wire::put(scratch_, books_.rest());
     if (scratch_ == rest_) return;

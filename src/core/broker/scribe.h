@@ -71,6 +71,7 @@ private:
     Tail unconfirmed_trades_{table::unconfirmed_trades};
     std::optional<std::string> bookmark_;
     std::optional<std::vector<TraderKey>> counted_traders_;
+    std::uint64_t moves_ = 0;
     Buffer rest_;
     Buffer scratch_;
     std::vector<Buffer> learned_;  // Yet to be written.

@@ -16,6 +16,8 @@ public:
         all_.first.bookmark = decode<std::string>(rows_.row(singles, bookmark));
         counter_.counted_traders =
             decode<std::vector<TraderKey>>(rows_.row(singles, counted_traders));
+        if (const Bytes rows = rows_.row(singles, moved); !rows.empty())
+            counter_.moved = decode<std::vector<Placed>>(rows);
         each<LoginRow>(logins, [&](auto place, LoginRow row) { read_login(place, row); });
         each<IdBlocks::Id>(id_blocks, [&](auto row, IdBlocks::Id first) {
             all_.sixth.handover.blocks.emplace_back(row, first);

@@ -34,7 +34,7 @@ enum Kind : TableId {
 constexpr TableId of(Kind kind, std::uint32_t owner) { return owner << 8 | kind; }
 
 // Each has a row of its own, as they change at different rates.
-enum Single : std::uint64_t { version, head, bookmark, rest, counted_traders };
+enum Single : std::uint64_t { version, head, bookmark, rest, counted_traders, moved };
 
 struct Head {
     struct DropCopy {

@@ -43,10 +43,12 @@ struct alignas(64) AccountLine {
     std::atomic<std::int64_t> free_micros{0};
 
     PublishedTerms terms;
-    std::uint8_t shard = 0;
+    std::atomic<std::uint8_t> shard{0};
     std::atomic<std::uint8_t> generation{0};
-    std::atomic<Coarse> low_mark{};         // With less free than this, the check asks for more.
-    std::atomic<bool> awaits_shard{false};  // See lagging_books.h.
+    std::atomic<Coarse> low_mark{};  // With less free than this, the check asks for more.
+    // See lagging_books.h and moved_accounts.h.
+    enum Awaited : std::uint8_t { correction = 1, receiver = 2 };
+    std::atomic<std::uint8_t> awaits{0};
 
     // The check thread's own, for the duplicate rule.
     std::uint32_t repeats = 0;
@@ -112,6 +114,7 @@ struct Board {
           std::size_t accounts_expected = 0)
         : model(model),
           topology(topology),
+          moved_to(accounts_max),
           slots(accounts_max),
           instruments(instruments_max),
           closable(instruments_max),
@@ -121,12 +124,19 @@ struct Board {
           moves(instruments_max - options_min, options_min),
           sheets(slots, instruments_max - options_min),
           tallies_expected(std::min(accounts_expected / 2, slots.expected())) {
-        accounts.on_new([this](AccountLine& line, AccountId id) { line.shard = shard_of(id); });
+        accounts.on_new(
+            [this](AccountLine& line, AccountId id) { line.shard = this->topology.shard_of(id); });
+        // An account may move, and no loan of one shard may then pass for another's.
+        for (std::uint64_t shard = 0; shard < lenders.size(); ++shard)
+            lenders[shard].term = shard << 40;
     }
 
     const model::Model& model;
     const Topology topology;
-    const Placement placement{topology};
+    Placement placement{topology};            // The agent's own.
+    std::atomic<std::uint32_t> receivers{0};  // A bit for each shard.
+    std::atomic<std::uint32_t> moved_end{0};
+    Table<std::atomic<std::uint8_t>> moved_to;  // One more than the shard, or zero.
     AccountSlots slots;
     SharedByAccount<AccountLine> accounts{slots};
     SharedByAccount<ScenarioLine> scenario_lines{slots};
@@ -161,7 +171,19 @@ struct Board {
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};
 
-    [[nodiscard]] std::uint32_t shard_of(AccountId id) const { return placement.shard_of(id); }
+    // For either thread. It reads no account's line, which the other may be writing.
+    [[nodiscard]] std::uint32_t shard_of(AccountId id) const {
+        const std::uint32_t moved =
+            raw(id) < moved_end.load(std::memory_order_acquire) ? moved_to[raw(id)].load() : 0;
+        return moved != 0 ? moved - 1 : topology.shard_of(id);
+    }
+    void place(const Placed& row) {
+        placement.take(row);
+        receivers.fetch_or(1U << row.shard);
+        moved_to[raw(row.account)].store(row.shard + 1);
+        moved_end.store(std::max(moved_end.load(), raw(row.account) + 1));
+        accounts[raw(row.account)].shard.store(row.shard);
+    }
 
     // Whether it has heard that another account has the place of the one with this full id.
     [[nodiscard]] bool has_left(AccountId full) const {
@@ -198,9 +220,20 @@ struct Board {
     }
 
     [[nodiscard]] bool ready(Instant now) const {
-        return now < prices_until.load() && moves.are_vouched_for() && exchanges_tried.load() &&
-               std::all_of(shards.begin(), shards.end(),
-                           [&](const ShardLine& shard) { return now < shard.lease_until.load(); });
+        for (std::uint32_t shard = 0; shard < shards.size(); ++shard) {
+            if (is_in_use(shard) && !moves.are_vouched_for(shard)) return false;
+        }
+        return now < prices_until.load() && exchanges_tried.load() && has_leases(now);
+    }
+    [[nodiscard]] bool has_leases(Instant now) const {
+        for (std::uint32_t shard = 0; shard < shards.size(); ++shard) {
+            if (is_in_use(shard) && now >= shards[shard].lease_until.load()) return false;
+        }
+        return true;
+    }
+    // An added shard may not even run yet.
+    [[nodiscard]] bool is_in_use(std::size_t shard) const {
+        return shard < topology.founding_shards() || (receivers.load() >> shard & 1) != 0;
     }
 };
 

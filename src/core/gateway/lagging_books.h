@@ -20,7 +20,7 @@ public:
         }
         for (const Corrected& each : known_.latest) {
             if (!is_lacking(each) || raw(each.account) >= board_.accounts.size()) continue;
-            board_.accounts[raw(each.account)].awaits_shard.store(true);
+            board_.accounts[raw(each.account)].awaits.fetch_or(AccountLine::correction);
             held_[each.account] = each.number;
         }
     }
@@ -29,7 +29,7 @@ public:
         counts_[shard] = told.count;
         std::erase_if(held_, [&](const auto& each) {
             if (is_lacking({each.first, each.second})) return false;
-            board_.accounts[raw(each.first)].awaits_shard.store(false);
+            board_.accounts[raw(each.first)].awaits.fetch_and(~AccountLine::correction);
             return true;
         });
     }

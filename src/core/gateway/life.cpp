@@ -51,6 +51,8 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
     host.dispatch<Invitation>(frame, [&](const Invitation& invitation) {
         if (!is_ours(invitation)) return;
         told_dead_ = told_dead_ || invitation.dead != 0;
+        if (!links_[invitation.shard].wants(from, invitation)) return;
+        moved_.take(invitation.shard, invitation.moves);
         links_[invitation.shard].on_invitation(now, from, invitation);
     });
     if (around_.market.catch_up(host, from, frame, orders_.claims())) on_edition(now);
@@ -225,6 +227,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
             market.agrees_with(update.shard) && client_terms_.is_ready(update.shard)
                 ? link.lease_until()
                 : Instant{});
+    if (update.sequence == 0) moved_.on_first_update(update.shard);
     if (update.lease_renewed == Instant{}) return;
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
 }

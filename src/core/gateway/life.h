@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "gateway/absences.h"
+#include "gateway/moved_accounts.h"
 #include "gateway/order_flow.h"
 #include "gateway/shard_link.h"
 #include "gateway/sweeper.h"
@@ -61,6 +62,7 @@ private:
     OrderFlow flow_;
     Absences absences_{around_, incarnation_, purses_, orders_, routing_, flow_};
     std::deque<ShardLink> links_;
+    MovedAccounts moved_{around_.board, purses_, credit_, links_};
     BudgetUpdate update_;  // These two are kept for their memory.
     PriceWord word_;
     std::vector<Sheet> sheets_{tuning::batch_max};

@@ -128,9 +128,10 @@ struct MoveTable {
         return shard * lane_count + raw(lane);
     }
 
-    [[nodiscard]] bool are_vouched_for() const {
+    [[nodiscard]] bool are_vouched_for(std::uint32_t shard) const {
         return std::ranges::none_of(
-            shards, [](const Shard& each) { return each.overdue_at.load() == Shard::unvouched; });
+            std::span(shards).subspan(word_of(shard, Lane{}), lane_count),
+            [](const Shard& each) { return each.overdue_at.load() == Shard::unvouched; });
     }
 
     const std::size_t slots_max;

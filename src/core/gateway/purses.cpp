@@ -528,6 +528,12 @@ void Purses::report(AccountId account) {
     make_due(account);
 }
 
+void Purses::on_moves() {
+    for (const auto& accounts : std::exchange(due_, decltype(due_)(due_.size()))) {
+        for (const AccountId account : accounts) due_[board_.shard_of(account)].push_back(account);
+    }
+}
+
 // A successor takes a budget that is left out to be all free, so its use is news.
 void Purses::report_all(std::uint32_t shard, bool is_brief) {
     hushed_[shard] = is_brief;
@@ -541,6 +547,9 @@ void Purses::report_all(std::uint32_t shard, bool is_brief) {
         const bool is_beyond_budget = std::min(purse.free(), purse.free_reported) < Money{} ||
                                       (purse.charges != 0 && purse.granted == purse.returned) ||
                                       (purse.tally != nullptr && purse.tally->holds_any());
+        // No journal has what was reported of it while it moved.
+        const bool has_moved = (board_.accounts[raw(account)].awaits & AccountLine::receiver) != 0;
+        if (has_moved && is_held) return report(account);
         if (purse.is_overdrawn || (is_brief ? is_beyond_budget : is_held)) return report(account);
         if (is_brief && !purse.due) purse.free_reported = purse.granted - purse.returned;
     });

@@ -76,6 +76,11 @@ public:
     // From a brief report until this, small news waits, so that a successor has less to read.
     void on_update(std::uint32_t shard) { hushed_[shard] = false; }
     void report_all(std::uint32_t shard, bool is_brief = false);
+    // Some accounts have other shards now.
+    void on_moves();
+    [[nodiscard]] Total filled(AccountId account, std::uint32_t exchange) {
+        return fills_of(account, exchange).filled;
+    }
     // Call it just after settle().
     void take_usage(std::uint32_t shard, BudgetReport& report);
 

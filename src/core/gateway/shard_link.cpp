@@ -13,10 +13,24 @@ ShardLink::ShardLink(Host& host, const Settings& settings, std::uint32_t shard,
       lender_(lender),
       report_{.shard = shard, .incarnation = incarnation, .predecessor = predecessor} {}
 
+bool ShardLink::wants(NodeId from, const Invitation& invitation) {
+    const bool broken = invitation.epoch == report_.epoch &&
+                        invitation.broken_session == report_.session && !is_ended_;
+    if (invitation.epoch <= report_.epoch && !broken && report_.session != 0) return false;
+    if (invitation.moves.known <= moves_known_) return true;
+    host_.send(from, next_probe());
+    return false;
+}
+
+void ShardLink::end_session() {
+    lender_.close();
+    is_ended_ = true;
+    heard_at_ = {};
+}
+
 void ShardLink::on_invitation(Instant now, NodeId from, const Invitation& invitation) {
-    const bool broken =
-        invitation.epoch == report_.epoch && invitation.broken_session == report_.session;
-    if (invitation.epoch <= report_.epoch && !broken && report_.session != 0) return;
+    moves_known_ = invitation.moves.count;
+    is_ended_ = false;
     report_.epoch = invitation.epoch;
     leader_ = from;
     start_session(now < lease_until_ && saved_.are_inherited_by(invitation));
@@ -38,7 +52,8 @@ void ShardLink::start_session(bool is_brief) {
 }
 
 bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
-    if (update.session != report_.session || update.sequence < report_.applied) return false;
+    if (update.session != report_.session || update.sequence < report_.applied || is_ended_)
+        return false;
     if (update.sequence > report_.applied) {
         start_session();
         return false;
@@ -59,7 +74,7 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
 }
 
 bool ShardLink::accept(const PriceWord& word) {
-    if (word.session != report_.session || report_.applied == 0) return false;
+    if (word.session != report_.session || report_.applied == 0 || is_ended_) return false;
     if (word.after > std::max(report_.applied, stops_known_) || word.updates < stops_known_) {
         return false;
     }
@@ -67,12 +82,16 @@ bool ShardLink::accept(const PriceWord& word) {
     return true;
 }
 
+LeaderProbe ShardLink::next_probe() const {
+    return {report_.shard, report_.incarnation, moves_known_};
+}
+
 void ShardLink::probe(Instant now) {
     if (now - heard_at_ < settings_.lease_renewal * 3 / 2) return;
     if (now - probed_at_ < settings_.leader_heartbeat) return;
     probed_at_ = now;
     const Topology& topology = settings_.topology;
-    const LeaderProbe probe{.shard = report_.shard, .incarnation = report_.incarnation};
+    const LeaderProbe probe = next_probe();
     for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
         host_.send({Role::ledger, topology.ledger_of(report_.shard, rank)}, probe);
     }
@@ -93,7 +112,7 @@ Duration ShardLink::retry_after() const {
 
 bool ShardLink::flush(Instant now, FeedPlace marked) {
     probe(now);
-    if (report_.session == 0 || host_.is_holding(leader_)) return false;
+    if (report_.session == 0 || is_ended_ || host_.is_holding(leader_)) return false;
     const bool renew = now >= renewal_due_;
     const bool owes_marks = marked != report_.marked && now - sent_at_ >= settings_.price_grace / 3;
     if (!renew && !owes_confirmation_ && !owes_marks && now - sent_at_ < pace()) return false;

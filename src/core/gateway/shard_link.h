@@ -15,7 +15,12 @@ public:
               LenderLine& lender);
 
     void set_edition(std::uint32_t edition) { report_.edition = edition; }
+    // Whether it is to be answered. If it lacks some of the shard's moves, those are asked for.
+    [[nodiscard]] bool wants(NodeId from, const Invitation& invitation);
+    // The caller has taken in its moves.
     void on_invitation(Instant now, NodeId from, const Invitation& invitation);
+    // The leader's term is known to be over, so nothing more of it counts.
+    void end_session();
     // True if the update is the next of this session. The caller then applies it, and only after
     // that puts lease_until() on the Board.
     [[nodiscard]] bool accept(Instant now, const BudgetUpdate& update);
@@ -38,6 +43,7 @@ public:
 
 private:
     void start_session(bool is_brief = false);
+    [[nodiscard]] LeaderProbe next_probe() const;
     void probe(Instant now);
     [[nodiscard]] Duration pace() const;
 
@@ -52,6 +58,8 @@ private:
     SavedReports saved_;
     std::uint64_t stops_known_ = 0;  // Of so many updates, by words.
     bool owes_confirmation_ = false;
+    bool is_ended_ = false;
+    std::uint32_t moves_known_ = 0;
     Instant sent_at_;
     Instant heard_at_;
     Instant probed_at_;

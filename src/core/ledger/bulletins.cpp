@@ -40,6 +40,7 @@ Rules Bulletins::take_rules(Session& session) const {
     rules.traders = trader_rules(standing);
     rules.retired_exchanges = standing.retired_exchanges;
     rules.venues = standing.venues;
+    rules.venues.killed |= with_.office.books.moves().new_exchanges();
     const auto halt = standing.gateways.find(gateway_of(session.incarnation));
     rules.gateway_killed = halt != standing.gateways.end() && halt->second != Halt::none;
     return rules;

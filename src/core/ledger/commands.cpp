@@ -492,6 +492,11 @@ bool Commands::is_in_force(const Command& command) const {
            sessions_.confirmed_version();
 }
 
+// Its account took along only the ids of commands whose heads were kept.
+bool Commands::is_old(const Command& command) const {
+    return std::ranges::count(office_.books.commands().for_one, command.id, &Command::id) == 0;
+}
+
 // A deposit or a fill may have come since the sender looked, and its own output may be lost.
 void Commands::alert_dropped(const Reassignment& reassignment) const {
     const Books& books = office_.books;
@@ -572,12 +577,13 @@ static bool may_change_rooms(const Command& command) {
 void Commands::on_request(Instant now, NodeId from, const CommandRequest& request) {
     const Command& command = request.command;
     CommandReply reply{.shard = office_.shard, .id = command.id};
+    if (names_one_account(command)) reply.moved = office_.books.whereabouts(account_in(command));
     if (const auto* earlier = office_.books.rejections().find(request.attempt)) {
         reply.error = earlier->error;
         reply.is_overtaken = earlier->is_overtaken;
         return office_.send(from, reply);
     }
-    if (!office_.books.commands().has(command)) {
+    if (!office_.books.has_taken(command)) {
         if (const Result<> valid = check(now, request); !valid) {
             reply.error = valid.error();
             reply.is_overtaken = is_overtaken(request);
@@ -614,8 +620,8 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
     const bool awaits_feed =
         (command.kind == CommandKind::revise || command.kind == CommandKind::open_day) &&
         own_feeds.lag(now, office_.books.reference().edition());
-    reply.state =
-        is_in_force(command) && !awaits_feed ? CommandState::in_force : CommandState::saved;
+    const bool binds = reply.moved.empty() ? is_in_force(command) && !awaits_feed : is_old(command);
+    reply.state = binds ? CommandState::in_force : CommandState::saved;
     office_.send(from, reply);
 }
 

@@ -36,6 +36,7 @@ private:
     void carry_out(Instant now, Command command);
     void cancel_some(Instant now);
     bool is_in_force(const Command& command) const;
+    [[nodiscard]] bool is_old(const Command& command) const;
 
     Office& office_;
     const Sessions& sessions_;

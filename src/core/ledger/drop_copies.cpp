@@ -63,6 +63,9 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
          first = std::max<std::size_t>(end, 1)) {
         end = std::min(first + slice_, events.size());
         while (end < events.size() && events[end - 1].awaits_next) ++end;
+        for (std::size_t next = first; next < end; ++next) {
+            if (events[next].kind == DropKind::switched) end = next + 1;
+        }
         const auto part = events.subspan(first, end - first);
         const std::uint64_t place = batch.first + first;
         waiting_.push_back({exchange,
@@ -88,6 +91,12 @@ bool DropCopies::is_next_within_slice() const {
 bool DropCopies::book_more(Instant now) {
     const meter::Job job("fills");
     slice_left_ = slice_;
+    const auto freed = std::stable_partition(
+        held_up_.begin(), held_up_.end(),
+        [&](const Waiting& each) { return office_.books.moves().holds_up(each.exchange); });
+    waiting_.insert(waiting_.begin(), std::move_iterator(freed),
+                    std::move_iterator(held_up_.end()));
+    held_up_.erase(freed, held_up_.end());
     while (!waiting_.empty() && is_next_within_slice()) read_next(now);
     return !waiting_.empty();
 }
@@ -95,9 +104,17 @@ bool DropCopies::book_more(Instant now) {
 void DropCopies::read_next(Instant now) {
     const auto& [exchange, came_at, is_last, batch] = waiting_.front();
     Stream& stream = streams_[exchange];
+    const MoveBook& moves = office_.books.moves();
+    if (moves.holds_up(exchange)) {
+        stream.heard_at = now;
+        if (!batch.events.empty() && held_up_.size() < tuning::drop_batches_waiting_max)
+            held_up_.push_back(std::move(waiting_.front()));
+        return waiting_.pop_front();
+    }
     slice_left_ -= std::min(slice_left_, batch.events.size());
     if (!office_.books.is_retired(exchange)) read(now, exchange, batch);
-    if (is_last) stream.booked_until = std::min(stream.heard_at, came_at);
+    if (is_last && !moves.is_unpassed(exchange))
+        stream.booked_until = std::min(stream.heard_at, came_at);
     waiting_.pop_front();
 }
 
@@ -152,21 +169,24 @@ void DropCopies::skip(Instant now, std::uint32_t exchange, const DropsGone& gone
     };
     const std::uint64_t before = fills_seen();
     office_.commit(records::DropsSkipped{exchange, gone});
-    const Command kill{
-        .id = office_.host.random(),
-        .kind = CommandKind::kill,
-        .scope = Scope::firm,
-        .who = "headroom",
-        .why = fmt::format("shard {} has lost reports of exchange {}, with {} fills among them",
-                           office_.shard, exchange, fills_seen() - before),
-        .wall_ns = office_.host.wall_ns(),
-        .saved_from = office_.appended() + 1};
+    stop_firm(now,
+              fmt::format("shard {} has lost reports of exchange {}, with {} fills among them",
+                          office_.shard, exchange, fills_seen() - before),
+              "compare `export positions` with the clearer's files, book the rest with `correct`, "
+              "and then `revive firm`");
+}
+
+void DropCopies::stop_firm(Instant now, const std::string& why, std::string_view advice) {
+    const Command kill{.id = office_.host.random(),
+                       .kind = CommandKind::kill,
+                       .scope = Scope::firm,
+                       .who = "headroom",
+                       .why = why,
+                       .wall_ns = office_.host.wall_ns(),
+                       .saved_from = office_.appended() + 1};
     office_.commit(office_.shard == 0 ? kill : stopgap_for(kill));
     budgets_.on_standing_changed(now, /*has_rooms=*/true);
-    office_.host.log(Severity::alert,
-                     kill.why +
-                         "; compare `export positions` with the clearer's files, book the "
-                         "rest with `correct`, and then `revive firm`");
+    office_.host.log(Severity::alert, fmt::format("{}; {}", why, advice));
 }
 
 void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,
@@ -179,7 +199,13 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
     const bool lacks_edition = books.reference().edition() < streams_[exchange].edition_at_loss;
     for (DropEvent& event : record.events) {
         if (event.kind == DropKind::fill && lacks_edition) event.leave_to_operator();
-        if (event.kind == DropKind::fill) prepare(event);
+        if (event.kind == DropKind::fill && !books.moves().passes_on(event)) prepare(event);
+        if (books.moves().is_lost(event, office_.shard)) {
+            stop_firm(now,
+                      fmt::format("shard {} has lost a move that exchange {} has followed",
+                                  office_.shard, exchange),
+                      "its accounts' fills would not be booked, so restore a backup");
+        }
         if (!closes_login(event.kind)) continue;
         event.note_exchanges(books.exchanges(), books.standing().venues.named);
         if (const auto seat = books.seat_of(event.token.incarnation)) {
@@ -198,30 +224,47 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
                    ? cursor.note_fill(event.id)
                    : event.kind == DropKind::released || is_doubt(event.kind);
     });
-    for (DropEvent& event : news) event = event.as_booked();
+    const std::uint32_t new_exchanges = books.moves().new_exchanges();
     const bool stops_a_trader = commit_with_executions(office_, record);
     if (!names.empty())
         office_.commit(records::VenueNamed{exchange, record.wall_ns, std::move(names)});
     for (const auto& [incarnation, seat] : closing) {
         if (!books.seat_of(incarnation)) budgets_.on_reclaimed(seat);
     }
+    on_booked(now, std::move(news));
+    for (const AccountId id : relisted) {
+        if (books.account(id).resting.empty()) budgets_.revalue(now, id);
+    }
+    if (stops_a_trader || new_exchanges != books.moves().new_exchanges())
+        budgets_.on_standing_changed(now, /*has_rooms=*/false);
+    office_.append_if_large(now);
+}
+
+void DropCopies::take_passed(Instant now, std::uint32_t exchange, std::vector<DropEvent> events) {
+    for (DropEvent& event : events) {
+        if (event.kind == DropKind::fill) prepare(event);
+    }
+    office_.commit(records::EventsPassed{exchange, events, office_.host.wall_ns()});
+    std::erase_if(events, [](const DropEvent& event) { return only_tells(event.kind); });
+    on_booked(now, std::move(events));
+    office_.append_if_large(now);
+}
+
+void DropCopies::on_booked(Instant now, std::vector<DropEvent> news) {
+    const Books& books = office_.books;
+    for (DropEvent& event : news) event = event.as_booked();
     // A review must find every new fill in the room, or none.
     budgets_.ahead().each(news, Lookahead::to_review, &DropEvent::account,
                           [&](const DropEvent& event) {
                               if (books.can_book(event)) budgets_.on_booked(now, event);
                           });
     terms_.on_booked(news);
-    for (const AccountId id : relisted) {
-        if (books.account(id).resting.empty()) budgets_.revalue(now, id);
-    }
     for (const DropEvent& event : news) {
         const bool is_held = !books.can_book(event) && books.can_hold(event);
         if ((is_held || is_doubt(event.kind)) && books.owns(event.account)) {
             budgets_.on_account_changed(now, event.account);
         }
     }
-    if (stops_a_trader) budgets_.on_standing_changed(now, /*has_rooms=*/false);
-    office_.append_if_large(now);
 }
 
 void DropCopies::alert_unbooked(const DropEvent& fill) const {

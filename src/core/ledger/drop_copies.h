@@ -13,6 +13,8 @@ public:
                std::uint32_t node, Instant now);
 
     void on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch);
+    // Of the giver's drop copy, for accounts that have arrived.
+    void take_passed(Instant now, std::uint32_t exchange, std::vector<DropEvent> events);
     // Books a slice of what is waiting. True if there is more.
     bool book_more(Instant now);
     void on_detour_taken(Instant now) { standby_heard_at_ = now; }
@@ -61,6 +63,8 @@ private:
     [[nodiscard]] ExchangeRoute route_of(Instant now, const Stream& stream) const;
     void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,
               std::vector<NamedEvent> names);
+    void on_booked(Instant now, std::vector<DropEvent> news);
+    void stop_firm(Instant now, const std::string& why, std::string_view advice);
     void skip(Instant now, std::uint32_t exchange, const DropsGone& gone);
     [[nodiscard]] bool is_unsealed(Incarnation incarnation) const;
     void prepare(DropEvent& event);
@@ -74,6 +78,7 @@ private:
     const std::size_t slice_;
     std::size_t slice_left_ = 0;  // So many events may be booked as they come, until book_more().
     std::deque<Waiting> waiting_;
+    std::vector<Waiting> held_up_;  // See MoveBook::holds_up().
     Instant standby_heard_at_;
     std::optional<std::pair<Extent, std::uint32_t>> held_tried_at_;  // With the edition.
     std::vector<Stream> streams_;

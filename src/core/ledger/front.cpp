@@ -5,6 +5,7 @@
 #include "ledger/failover/detour.h"
 #include "prices/tap.h"
 #include "protocol/deficit.h"
+#include "protocol/moves.h"
 #include "protocol/operator.h"
 #include "protocol/trader_cancel.h"
 
@@ -21,6 +22,7 @@ std::optional<std::uint32_t> addressee_of(Frame frame) {
         case DetouredBatch::type:
         case OrdersAnswer::type:
         case CommandRequest::type:
+        case Delivery::type:
         case Sounding::type: {
             std::uint32_t shard = 0;
             return wire::take(frame.body, shard) ? std::optional(shard) : std::nullopt;

@@ -22,6 +22,7 @@ public:
     [[nodiscard]] std::vector<CommandRequest> requests() const;
 
 private:
+    [[nodiscard]] std::uint32_t addressee_of(const Command& kill) const;
     void finish_reading(Instant now);
     void write();
     void on_keep(Instant now, NodeId from, KeepKill& request, const Books& books);
@@ -29,6 +30,7 @@ private:
 
     Host& host_;
     const Topology& topology_;
+    Placement placement_{topology_};  // As leaders have answered.
     const std::uint32_t shard_;
     const std::uint32_t self_;
     const std::uint64_t cluster_;

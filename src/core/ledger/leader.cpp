@@ -77,9 +77,12 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take(now, from, frame, &Leader::on_room_query) ||
            take(now, from, frame, &Leader::on_past_query) ||
            take(now, from, frame, &Leader::on_terms_query) ||
-           recovery_.on_message(now, from, frame) || roll_call_.on_message(now, from, frame) ||
-           left_out_.on_message(now, from, frame) || editions_.on_message(from, frame) ||
-           counts_.on_message(from, frame) || budgets_.on_credit_message(now, from, frame);
+           take(now, from, frame, &Leader::on_move_request) ||
+           take(now, from, frame, &Leader::on_move_progress) ||
+           take(now, from, frame, &Leader::on_delivery) || recovery_.on_message(now, from, frame) ||
+           roll_call_.on_message(now, from, frame) || left_out_.on_message(now, from, frame) ||
+           editions_.on_message(from, frame) || counts_.on_message(from, frame) ||
+           budgets_.on_credit_message(now, from, frame);
 }
 
 void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
@@ -120,6 +123,7 @@ void Leader::on_command(Instant now, NodeId from, const CommandRequest& request)
         now - elected_at_ < 2 * drop_silence_max && exchange < office_.routes.size() &&
         office_.routes[exchange].clock == ExchangeRoute{}.clock)
         return;
+    if (receiver_.holds_back(request.command)) return;
     // The opening runs of a large import take a while, and a kill switch needs none of them.
     if (!(runs_.is_opening(now) || leftovers_.is_behind()) ||
         request.command.kind == CommandKind::kill) {
@@ -143,6 +147,7 @@ void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
 void Leader::answer(Instant now, NodeId to, const ShardQuery& query, ShardView sums) {
     ShardView view = views_.of_shard(query, std::move(sums));
     view.opened = runs_.opened();
+    view.shards = office_.settings.topology.shards;
     if (query.with_additions != 0) view.cutoffs = office_.books.standing().cutoffs;
     view.retired_exchanges = office_.books.standing().retired_exchanges;
     view.venues = office_.books.standing().venues;
@@ -155,10 +160,14 @@ void Leader::answer(Instant now, NodeId to, const ShardQuery& query, ShardView s
 }
 
 void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& query) {
+    const auto is_expected = [&](AccountId id) { return office_.books.moves().expects(id); };
+    if (std::ranges::any_of(query.accounts, is_expected)) return;
     for (const AccountId id : query.accounts) {
         if (office_.books.owns(id)) budgets_.revalue(now, id);
     }
     AccountView view = views_.of_accounts(now, query);
+    for (const AccountId id : query.accounts)
+        std::ranges::copy(office_.books.whereabouts(id), std::back_inserter(view.moved));
     if (view.accounts.size() == 1)
         view.accounts[0].terms = terms_.view_of(view.accounts[0].row.account);
     office_.send(from, view);
@@ -176,7 +185,8 @@ void Leader::on_room_query(Instant now, NodeId from, const RoomQuery& query) {
 
 void Leader::on_past_query(Instant /*now*/, NodeId from, const PastQuery& query) {
     const Books& books = office_.books;
-    PastView view{query, books.commands().find(query.command_id).has_value()};
+    PastView view{
+        query, books.commands().find(query.command_id) || books.moves().has_id(query.command_id)};
     for (const InstrumentId id : query.ended) {
         if (const auto found = books.final_prices().find(id); found != books.final_prices().end())
             view.final_prices.push_back({id, 0, found->second});
@@ -184,7 +194,33 @@ void Leader::on_past_query(Instant /*now*/, NodeId from, const PastQuery& query)
     office_.send(from, view);
 }
 
+void Leader::on_move_request(Instant now, NodeId from, const MoveRequest& request) {
+    if (!runs_.is_opening(now)) receiver_.on_request(now, from, request, budgets_.is_stormy(now));
+}
+
+void Leader::on_move_progress(Instant /*now*/, NodeId from, const MoveProgress& progress) {
+    giver_.on_progress(from, progress);
+}
+
+void Leader::on_delivery(Instant now, NodeId from, const Delivery& delivery) {
+    receiver_.on_delivery(now, from, delivery);
+}
+
+std::optional<std::pair<Office, Leader::LastStep>> Leader::leave_for_move(Instant now) {
+    std::optional<LastStep> step;
+    if (auto adoption = receiver_.take_adoption()) {
+        step = std::move(*adoption);
+    } else if (auto release = giver_.take_release(now)) {
+        step = std::move(*release);
+    }
+    if (!step) return std::nullopt;
+    office_.append(now);
+    return std::pair{std::move(office_), std::move(*step)};
+}
+
 void Leader::prepare_entry(Instant now) {
+    giver_.on_tick(now);
+    receiver_.on_tick(now);
     drop_copies_.book_held(now);
     left_out_.on_tick(now);
     absences_.on_tick(now);

@@ -11,6 +11,8 @@
 #include "ledger/left_out.h"
 #include "ledger/leftovers.h"
 #include "ledger/limits/runs.h"
+#include "ledger/moves/giver.h"
+#include "ledger/moves/receiver.h"
 #include "ledger/revisions.h"
 #include "ledger/rhythm.h"
 #include "ledger/traders.h"
@@ -32,6 +34,10 @@ public:
     void on_prices(std::span<const InstrumentId> changed) { budgets_.on_prices(changed); }
     void share_node(std::uint32_t leaders) { rhythm_.share_with(leaders); }
     Instant on_tick(Instant now);
+    // A move gives the accounts new places, so it ends the term. If one is due, this takes the
+    // office away, and gives it with the last step that is to be committed there.
+    using LastStep = std::variant<records::AccountsReleased, records::AccountsAdopted>;
+    std::optional<std::pair<Office, LastStep>> leave_for_move(Instant now);
     // It can still save, so no standby will unseat it, but another node would serve better.
     [[nodiscard]] bool is_cut_off(Instant now) const {
         return roll_call_.has_lost_most(now) || drop_copies_.is_stranded(now);
@@ -67,6 +73,9 @@ private:
     void on_terms_query(Instant now, NodeId from, const TermsQuery& query);
     void on_room_query(Instant now, NodeId from, const RoomQuery& query);
     void on_past_query(Instant now, NodeId from, const PastQuery& query);
+    void on_move_request(Instant now, NodeId from, const MoveRequest& request);
+    void on_move_progress(Instant now, NodeId from, const MoveProgress& progress);
+    void on_delivery(Instant now, NodeId from, const Delivery& delivery);
 
     Office office_;
     prices::Client& prices_;
@@ -79,6 +88,8 @@ private:
     Runs runs_;
     TermsWatch terms_{office_, sessions_, budgets_};
     DropCopies drop_copies_;
+    Giver giver_{office_, sessions_};
+    Receiver receiver_{office_, sessions_, drop_copies_};
     LeftOutSearch left_out_;
     CountTeller counts_{office_};
     Commands commands_;

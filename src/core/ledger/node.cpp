@@ -88,11 +88,10 @@ public:
 
     void apply(Instant now, journal::Index index, Bytes entry) override {
         require(records::for_each_record(entry, [&]<class Record>(const Record& record) {
-            books_->apply(record);
-            if constexpr (std::is_same_v<Record, records::MarksNoted>)
+            activity_.apply(*books_, record);
+            if constexpr (std::is_same_v<Record, records::MarksNoted> ||
+                          std::is_same_v<Record, records::AccountsAdopted>)
                 silences_.follow(now, *books_);
-            if constexpr (std::is_same_v<Record, records::Dropped>)
-                activity_.on_dropped(*books_, record);
             if (understudy_ && !understudy_->survives(record)) set_understudy_aside();
         }));
         const std::vector<Trace> traces = books_->take_traces();
@@ -144,19 +143,8 @@ public:
 
     void on_elected(Instant now, std::uint64_t epoch) override {
         require(check_room_for_additions());
-        INVARIANT(understudy_ != nullptr);
-        elected_at_ = connected_at_ = now;
-        leader_.reset();  // The till is one term's at a time.
-        leader_ = std::make_unique<Leader>(
-            Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
-            std::move(*understudy_), silences_, premises_.policies, premises_.prices,
-            premises_.lender, premises_.node, now);
-        understudy_.reset();
-        is_called_ = false;
-        for (const CommandRequest& kill : kept_kills_.requests()) {
-            leader_->on_message(now, {Role::ledger, premises_.node},
-                                {CommandRequest::type, wire::encode(kill)});
-        }
+        epoch_ = epoch;
+        begin_term(now);
         // One that was invited, or has just failed to hand over, expects nothing. So the lead
         // doesn't go round while the gateways are down.
         const Settings& settings = premises_.settings;
@@ -170,10 +158,12 @@ public:
 
     void on_deposed() override {
         leader_.reset();
+        interim_.reset();
         resigned_at_.reset();
     }
 
     bool on_message(Instant now, NodeId from, Frame frame) {
+        if (frame.type == PlacementQuery::type) return tell_placement(from, frame);
         return (replica_ && replica_->on_message(now, from, frame)) ||
                (leader_ && leader_->on_message(now, from, frame)) ||
                kept_kills_.on_message(now, from, frame, *books_);
@@ -187,7 +177,7 @@ public:
     void on_peer_message(Instant now, NodeId from, Frame frame) {
         Host& host = premises_.host;
         host.dispatch<ShardOffer>(frame, [&](const ShardOffer& offer) {
-            if (offer.shard != shard_ || !takes_offers(now, offer.needs_no_prices != 0) || leader_)
+            if (offer.shard != shard_ || !takes_offers(now, offer.needs_no_prices != 0) || leads())
                 return;
             relieve_by_ = relieve_by_.value_or(now + rehearsal_max);
             relieves_without_prices_ = offer.needs_no_prices != 0;
@@ -216,8 +206,8 @@ public:
     }
 
     [[nodiscard]] Instant elected_at() const { return elected_at_; }
-    [[nodiscard]] bool leads() const { return leader_ != nullptr; }
-    [[nodiscard]] bool is_standing_by() const { return !leader_ && !is_called_; }
+    [[nodiscard]] bool leads() const { return leader_ || interim_; }
+    [[nodiscard]] bool is_standing_by() const { return !leads() && !is_called_; }
 
     Instant on_tick(Instant now, std::span<const InstrumentId> changed_prices) {
         Instant next = now + premises_.settings.tick;
@@ -228,6 +218,7 @@ public:
             offer_if_deaf(now);
             step_down_if_cut_off(now);
         }
+        if (leader_) end_term_for_move(now);
         kept_kills_.on_tick(now);
         if (!replica_ && now >= away_until_) replica_ = make_replica();
         if (understudy_) {
@@ -235,6 +226,7 @@ public:
             understudy_->marks.move(market.prices(), changed_prices, market.place());
         }
         if (replica_) replica_->on_tick(now);
+        if (interim_) prepare_next_term(now);
         if (relieve_by_) take_offer(now);
         if (now - prepared_at_ > premises_.settings.leader_timeout) {
             set_understudy_aside();
@@ -252,6 +244,56 @@ public:
     }
 
 private:
+    void begin_term(Instant now) {
+        INVARIANT(understudy_ != nullptr);
+        elected_at_ = connected_at_ = now;
+        leader_.reset();  // The till is one term's at a time.
+        interim_.reset();
+        leader_ = std::make_unique<Leader>(
+            Office(premises_.host, premises_.settings, shard_, epoch_ + books_->moves().count,
+                   *books_, activity_, *replica_),
+            std::move(*understudy_), silences_, premises_.policies, premises_.prices,
+            premises_.lender, premises_.node, now);
+        understudy_.reset();
+        is_called_ = false;
+        for (const CommandRequest& kill : kept_kills_.requests()) {
+            leader_->on_message(now, {Role::ledger, premises_.node},
+                                {CommandRequest::type, wire::encode(kill)});
+        }
+    }
+
+    // The node then succeeds itself, with no election.
+    void end_term_for_move(Instant now) {
+        auto left = leader_->leave_for_move(now);
+        if (!left) return;
+        leader_.reset();
+        Office& office = interim_.emplace(std::move(left->first));
+        std::visit([&](const auto& record) { office.commit(record); }, left->second);
+        if (std::holds_alternative<records::AccountsReleased>(left->second)) {
+            const Delivery delivery = Giver::with_parcel(office);
+            office.tell_shard(delivery.shard, delivery);
+        }
+        office.append(now);
+        silences_ = {};
+        silences_.follow(now, *books_);
+    }
+
+    // A term begins with saved books.
+    void prepare_next_term(Instant now) {
+        interim_->release();
+        if (prepare(now, /*has_bid=*/false) && interim_->is_saved(interim_->appended()))
+            begin_term(now);
+    }
+
+    // Between two terms the books have a move that may never be saved.
+    bool tell_placement(NodeId to, Frame frame) {
+        return premises_.host.dispatch<PlacementQuery>(frame, [&](const PlacementQuery& query) {
+            if (query.shard == shard_ && !interim_)
+                premises_.host.send(
+                    to, PlacementView{shard_, books_->moves().since(query.moves_known)});
+        });
+    }
+
     [[nodiscard]] bool has_many_instruments() const {
         return books_->reference().extent().instruments > unprepared_instruments_max;
     }
@@ -292,7 +334,7 @@ private:
 
     // The leader is well, and so serves on while the accounts are valued.
     void take_offer(Instant now) {
-        const bool can = takes_offers(now, relieves_without_prices_) && !leader_;
+        const bool can = takes_offers(now, relieves_without_prices_) && !leads();
         if (can && replica_->is_at_rest() && !is_rehearsed(now) && now < relieve_by_) return;
         relieve_by_.reset();
         if (can && replica_->relieve(now)) relieving_until_ = now + premises_.settings.lease_term;
@@ -369,7 +411,9 @@ private:
     Instant prepared_at_;
     bool is_called_ = false;  // It has lately been told to prepare.
     bool has_bid_ = false;
+    std::uint64_t epoch_ = 0;  // Of its last election.
     std::unique_ptr<Leader> leader_;
+    std::optional<Office> interim_;  // Between two terms, until the move is saved.
     std::optional<Instant> resigned_at_;
     Instant elected_at_;
     Instant connected_at_;

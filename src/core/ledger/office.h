@@ -5,6 +5,7 @@
 
 #include "journal/journal.h"
 #include "ledger/books/books.h"
+#include "ledger/failover/activity.h"
 #include "ledger/failover/detour.h"
 
 namespace headroom::ledger {
@@ -12,7 +13,7 @@ namespace headroom::ledger {
 class Office {
 public:
     Office(Host& host, const Settings& settings, std::uint32_t shard, std::uint64_t epoch,
-           Books& books, journal::Replica& replica)
+           Books& books, Activity& activity, journal::Replica& replica)
         : host(host),
           settings(settings),
           shard(shard),
@@ -20,6 +21,7 @@ public:
           books(books),
           routes(books.exchanges()),
           books_(books),
+          activity_(activity),
           replica_(replica) {}
 
     // The books change at once, and the record is saved with the next entry.
@@ -27,13 +29,17 @@ public:
     void commit(const Record& record) {
         require_entry();
         records::put_record(entry_, record);
-        books_.apply(record);
+        activity_.apply(books_, record);
         if constexpr (std::is_same_v<Record, Command>) routes.resize(books.exchanges());
     }
     // Makes the next entry exist even with no record in it. A deposed leader can't save it, so it
     // can't send what comes after.
     void require_entry() {
         if (entry_.empty()) entry_.push_back(records::shard_format);
+    }
+    // Call it before a gateway's Joined or Sealed.
+    void restate_moves() {
+        if (books.moves().count != 0) commit(records::MovesRestated{books.placement().rows()});
     }
     void append(Instant now);
     std::vector<AccountId> take_rebacked() { return books_.take_rebacked(); }
@@ -49,6 +55,12 @@ public:
         const std::size_t start = batch.bytes.size();
         wire::put(batch.bytes, message);
         batch.messages.push_back({to, Message::type, start, batch.bytes.size() - start});
+    }
+    // To all of its replicas, of which only the leader listens.
+    template <class Message>
+    void tell_shard(std::uint32_t other, const Message& message) {
+        for (std::uint32_t rank = 0; rank < settings.topology.replicas(); ++rank)
+            send({Role::ledger, settings.topology.ledger_of(other, rank)}, message);
     }
     // Also by the exchange's detour, if it has one. Whatever goes this way must be safe to repeat.
     template <class Message>
@@ -81,7 +93,7 @@ public:
     Host& host;
     const Settings& settings;
     const std::uint32_t shard;
-    const std::uint64_t epoch;
+    const std::uint64_t epoch;  // It grows with each election and each move.
     const Books& books;
     std::vector<ExchangeRoute> routes;           // DropCopies keeps these two current.
     std::uint32_t exchanges_heard = UINT32_MAX;  // One bit for each.
@@ -105,6 +117,7 @@ private:
     Batch& open_batch();
 
     Books& books_;
+    Activity& activity_;
     journal::Replica& replica_;
     Buffer entry_;
     journal::Index appended_ = replica_.saved();

@@ -15,6 +15,7 @@
 #include "protocol/figure_span.h"
 #include "protocol/loan.h"
 #include "protocol/node.h"
+#include "protocol/placement.h"
 #include "protocol/reference.h"
 #include "protocol/rules.h"
 #include "protocol/settings.h"
@@ -157,6 +158,8 @@ struct LeaderProbe {
     static constexpr MessageType type = 100;
     std::uint32_t shard = 0;
     Incarnation incarnation{};
+    std::uint32_t moves_known = 0;
+    std::uint32_t padding = 0;
 };
 
 // From a leader: on taking office, to a probe, and to a report that it can't take.
@@ -168,6 +171,7 @@ struct Invitation {
     std::uint64_t broken_session = 0;
     std::uint64_t began_at = 0;  // The first entry of its term.
     std::uint8_t dead = 0;       // The incarnation has been given up, and must end.
+    MoveNews moves;              // A term has no move but the one that began it.
 };
 
 struct BudgetReport {

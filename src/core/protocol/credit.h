@@ -42,11 +42,21 @@ struct CreditGrant {
     Money keep = unlimited;      // What is free beyond this goes back at once.
     Money open_max = unlimited;  // If the gateway's open orders came to more, the limit is passed.
 };
+// As in a CreditSeat. Accounts take their fills along, so it holds only after so many of the
+// shard's moves.
+struct BookedTotal {
+    Total total;
+    std::uint32_t moves = 0;
+    std::uint16_t exchange = 0;
+    std::uint16_t shard = 0;
+
+    friend bool operator==(BookedTotal, BookedTotal) = default;
+};
 // Part of a BudgetUpdate.
 struct CreditUpdate {
     std::uint32_t edition = 0;
     std::vector<CreditGrant> grants;
-    std::vector<Total> booked;  // As in a CreditSeat, by exchange and shard. Empty if no news.
+    std::vector<BookedTotal> booked;  // Empty if no news.
 };
 
 struct CreditPoll {
@@ -87,6 +97,8 @@ struct CreditStatement {
     std::vector<CreditSeat> seats;
     // Those that it has adopted, with fills of which the sums have only the margin.
     std::vector<Incarnation> unvalued;
+    std::uint32_t moves = 0;  // These two are as in a MoveBook.
+    std::uint64_t move_balance = 0;
 };
 
 // From an operator to the home.

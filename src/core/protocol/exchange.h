@@ -192,6 +192,7 @@ enum class DropKind : std::uint8_t {
     // Lots that no fill has counted as a trade, such as those that an operator has booked. They use
     // the day's value and, with `short_sale`, a locate. It has no token, and moves no position.
     counted,
+    switched,  // See SwitchAccounts.
 };
 
 // What a fill stands for. Earlier releases called each one a trade.

@@ -10,10 +10,11 @@ namespace {
 constexpr std::array<std::string_view, role_count> role_names{
     "gateway", "ledger",  "keeper", "risk",     "prices", "exchange",
     "feed",    "console", "tool",   "archiver", "standby"};
-constexpr std::array<std::string_view, 14> trace_names{
-    "unknown",        "run_started",   "run_price",      "run_computed",     "run_completed",
-    "run_closable",   "fill_saved",    "lease_renewed",  "reclaimed",        "leading",
-    "update_applied", "entry_applied", "transfer_saved", "incarnation_ended"};
+constexpr std::array<std::string_view, 16> trace_names{
+    "unknown",        "run_started",       "run_price",        "run_computed",
+    "run_completed",  "run_closable",      "fill_saved",       "lease_renewed",
+    "reclaimed",      "leading",           "update_applied",   "entry_applied",
+    "transfer_saved", "incarnation_ended", "account_released", "account_adopted"};
 
 }  // namespace
 

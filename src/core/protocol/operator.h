@@ -12,6 +12,7 @@
 #include "protocol/cutoffs.h"
 #include "protocol/locates.h"
 #include "protocol/node.h"
+#include "protocol/placement.h"
 #include "protocol/price_cause.h"
 #include "protocol/recent.h"
 #include "protocol/revision.h"
@@ -182,6 +183,7 @@ struct CommandReply {
     std::string error;
     std::uint8_t is_overtaken = 0;     // It is rejected as another came first. Work it out again.
     std::uint8_t changed_nothing = 0;  // All that it asks for was so already. It is saved anyway.
+    std::vector<Placed> moved;         // Its account's row, if that has left. Ask there instead.
 };
 
 // What an account that settles against payment has in place of equity: ten billion.
@@ -326,6 +328,7 @@ struct ShardView {
     std::uint8_t has_next_page = 0;
     Recent recent;                       // Only with_recent.
     std::vector<InstrumentId> in_doubt;  // Only with_marks: they have jumped, and are not believed.
+    std::uint32_t shards = 0;            // In its leader's cluster file.
 };
 
 // Answered for each of the accounts that belongs to the shard, or for the first if they are large.
@@ -369,6 +372,7 @@ struct AccountView {
     std::vector<AccountId> named;  // The full id for the query's name, if there is such an account.
     std::vector<InstrumentId> symbol_named;  // Likewise.
     std::uint32_t edition = 0;               // Of the names. A shard may lag.
+    std::vector<Placed> moved;               // The rows of those that have left the shard.
 };
 
 // Sent to a gateway. The counts cover its process's life.

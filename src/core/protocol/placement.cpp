@@ -27,6 +27,7 @@ std::vector<AccountId> Placement::accounts_on(std::uint32_t shard, std::size_t f
 bool Placement::take(const Placed& row) {
     if (row.moves <= row_of(row.account).moves) return false;
     moves_[row.account] = row.moves;
+    ++taken_;
     while (shards_.size() <= raw(row.account))
         shards_.push_back(first_shard_of(static_cast<AccountId>(shards_.size())));
     shards_[raw(row.account)] = row.shard;

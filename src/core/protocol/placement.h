@@ -21,10 +21,17 @@ struct Placed {
     friend bool operator==(Placed, Placed) = default;
 };
 
+// What a shard's moves have changed since it had had a part in `known` of them.
+struct MoveNews {
+    std::uint32_t known = 0;
+    std::uint32_t count = 0;
+    std::vector<Placed> rows;
+};
+
 // Accounts go by their ids without a generation.
 class Placement {
 public:
-    explicit Placement(const Topology& topology) : first_shards_(topology.shards) {}
+    explicit Placement(const Topology& topology) : first_shards_(topology.founding_shards()) {}
 
     [[nodiscard]] std::uint32_t first_shard_of(AccountId id) const {
         return raw(id) % first_shards_;
@@ -36,6 +43,7 @@ public:
     [[nodiscard]] std::vector<Placed> rows() const;  // Ascending.
     // Those of the firm's first so many accounts, ascending.
     [[nodiscard]] std::vector<AccountId> accounts_on(std::uint32_t shard, std::size_t firm) const;
+    [[nodiscard]] std::uint64_t moves() const { return taken_; }  // It grows with each row taken.
     // False if it has that move already, or a later one.
     bool take(const Placed& row);
 
@@ -43,6 +51,7 @@ private:
     friend class ShardPlaces;
 
     std::uint32_t first_shards_;
+    std::uint64_t taken_ = 0;
     std::vector<std::uint8_t> shards_;  // By account, up to the last that has moved.
     std::map<AccountId, std::uint32_t> moves_;
 };

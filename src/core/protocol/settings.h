@@ -17,23 +17,30 @@ struct Topology {
     std::uint32_t risk_workers = 2;
     std::uint32_t price_relays = 2;
     std::uint32_t exchanges = 2;
-    // These three decide where data lives, so they are fixed when the cluster is founded.
+    // These three decide where data lives, so they are fixed at the founding, but for added shards.
     std::uint32_t shards = 3;
     std::uint32_t ledger_keepers = 3;  // The first so many keepers store the ledger's journals.
     std::uint32_t copies = 3;          // Of each journal: three or five.
     // The last so many exchanges came later. A shard counts each from its `add_venue` command on.
     std::uint32_t added_exchanges = 0;
+    std::uint32_t added_shards = 0;  // Likewise. They have only the accounts that are moved there.
 
-    [[nodiscard]] std::uint32_t shard_of(AccountId account) const { return raw(account) % shards; }
+    [[nodiscard]] std::uint32_t founding_shards() const { return shards - added_shards; }
+    // Until the account moves. See placement.h.
+    [[nodiscard]] std::uint32_t shard_of(AccountId account) const {
+        return raw(account) % founding_shards();
+    }
     [[nodiscard]] std::uint32_t founding_exchanges() const { return exchanges - added_exchanges; }
     [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const {
         return raw(id) % founding_exchanges();
     }
     // The ledger nodes of a shard. Rank 0 leads when all are well. With two nodes for each shard,
-    // rank 1 leads nothing, and so has a whole core to take over with.
+    // rank 1 leads nothing, and so has a whole core to take over with. Added shards begin there.
     [[nodiscard]] std::uint32_t replicas() const { return std::min(ledgers, 3U); }
     [[nodiscard]] std::uint32_t ledger_of(std::uint32_t shard, std::uint32_t rank) const {
-        return (shard * std::max(ledgers, shards) / shards + rank) % ledgers;
+        const std::uint32_t founded = founding_shards();
+        return (shard % founded * std::max(ledgers, founded) / founded + shard / founded + rank) %
+               ledgers;
     }
     [[nodiscard]] std::optional<std::uint32_t> rank_of(std::uint32_t shard,
                                                        std::uint32_t ledger) const {

@@ -297,6 +297,21 @@ void TermsBook::replace_file(std::vector<TermsRow> rows) {
     sum_up();
 }
 
+void TermsBook::replace_accounts(std::span<const AccountId> accounts,
+                                 std::span<const TermsRow> rows) {
+    std::map<std::size_t, std::vector<TermsRow>> by_page;
+    for (const AccountId id : accounts) by_page.try_emplace(page_of(Scope::account, raw(id)));
+    for (const TermsRow& row : rows) by_page[page_of(Scope::account, row.key.owner)].push_back(row);
+    const auto is_replaced = [&](const TermsRow& row) {
+        return std::ranges::binary_search(accounts, AccountId{row.key.owner});
+    };
+    for (auto& [number, all] : by_page) {
+        std::ranges::remove_copy_if(page(number).rows, std::back_inserter(all), is_replaced);
+        put_if_changed(number, std::move(all));
+    }
+    sum_up();
+}
+
 void TermsBook::edit_rows(const std::function<bool(const TermsKey&)>& which,
                           const std::function<void(TermsRow&)>& edit) {
     for (std::size_t number = 0; number < pages_.size(); ++number) {

@@ -63,6 +63,8 @@ public:
     // A value wins over earlier ones while it lasts, and replaces those that can't outlast it.
     void change(const TermsRow& change);
     void replace_file(std::vector<TermsRow> rows);
+    // The `accounts` have only these rows from now on. Both are ascending.
+    void replace_accounts(std::span<const AccountId> accounts, std::span<const TermsRow> rows);
     // `edit` may change a row's values or instrument. One that is left with no value goes.
     void edit_rows(const std::function<bool(const TermsKey&)>& which,
                    const std::function<void(TermsRow&)>& edit);

@@ -43,6 +43,9 @@ enum class TraceKind : std::uint32_t {
     // Gateway, if its process lives on. subject: gateway. values: incarnation, the last serial that
     // the keepers had told it was saved.
     incarnation_ended = 13,
+    // Saved. subject: account. values: the shard that has saved it, the account's number of moves.
+    account_released = 14,
+    account_adopted = 15,
     // Saved. subject: shard. values: a TracedTerm.
     term_saved = 30,
     // Leader only. subject: shard. values: the version of client terms that all gateways go by.

@@ -14,6 +14,7 @@
 #include "protocol/operator.h"
 #include "records/credit_records.h"
 #include "records/figure_courses.h"
+#include "records/move_records.h"
 
 namespace headroom::records {
 
@@ -373,7 +374,8 @@ using ShardRecord =
                  CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed, CreditCounted,
                  CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
                  LossesReached, AttemptRejected, DropsSkipped, WatchNoted, LossLifted, AnchorsNoted,
-                 HoldingsNoted, CloseStepsNoted>;
+                 HoldingsNoted, CloseStepsNoted, ArrivalExpected, ArrivalCalledOff, AccountsAdopted,
+                 EventsPassed, ReleaseRefused, AccountsReleased, DepartureEnded, MovesRestated>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

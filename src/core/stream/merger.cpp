@@ -84,7 +84,8 @@ void Merger::on_listing(const std::vector<journal::JournalInfo>& journals) {
     for (const journal::JournalInfo& info : journals) {
         const Incarnation incarnation = journal::incarnation_of(info.journal);
         if (journal::is_shard(info.journal)) {
-            if (skips) cursor_.shards.at(raw(info.journal)).next = info.saved + 1;
+            if (skips && raw(info.journal) < cursor_.shards.size())
+                cursor_.shards[raw(info.journal)].next = info.saved + 1;
         } else if (!info.sealed && !sealed_.contains(incarnation)) {
             discover(incarnation, skips ? info.saved + 1 : 1);
         } else if (skips) {
@@ -205,10 +206,23 @@ Result<std::size_t> Merger::take_from_shard(Sink& sink, std::uint32_t shard) {
     if (entry->index < place.next) return entry->bytes.size();
     if (entry->follows_loss && entry->index > place.next) sink.on_gap(journal);
     place.next = entry->index + 1;
+    if (auto known = check_receivers(entry->bytes); !known) return tl::unexpected(known.error());
     take_as_witness(place, *entry);
     return read_lives(sink, shard, entry->bytes)
         .and_then([&] { return read_fills(sink, shard, *entry); })
         .map([&] { return entry->bytes.size(); });
+}
+
+// It would otherwise go on without the accounts that have moved there.
+Result<> Merger::check_receivers(Bytes entry) const {
+    std::uint32_t last = 0;
+    auto read = records::for_each_record(entry, [&]<class Any>(const Any& record) {
+        if constexpr (std::is_same_v<Any, records::AccountsReleased>) last = record.receiver;
+    });
+    if (!read || last < cursor_.shards.size()) return read;
+    return failure(
+        "shard {} has been added; start again from the last cursor, with the new cluster file",
+        last);
 }
 
 Result<> Merger::read_lives(Sink& sink, std::uint32_t shard, Bytes entry) {

@@ -76,6 +76,7 @@ private:
     void find_witness(std::uint32_t shard);
     Result<> check_witness(std::uint32_t shard, const std::optional<journal::Entry>& entry);
     tl::unexpected<std::string> refuse_cursor();
+    [[nodiscard]] Result<> check_receivers(Bytes entry) const;
     Result<> read_lives(Sink& sink, std::uint32_t shard, Bytes entry);
     Result<> read_fills(Sink& sink, std::uint32_t shard, const journal::Entry& entry);
     Result<std::size_t> take_from_gateway(Sink& sink, Incarnation incarnation);

@@ -36,7 +36,9 @@ void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
     if (reference_ != nullptr) fill.set_generation(reference_->generation_at(fill.account));
     net_fill(fill.account, fill.instrument) += signed_quantity(fill.side, fill.quantity);
     if (watcher_) watcher_(fill.account, fill.instrument);
-    observer_.on_event(now, {fill.token, fill.price, fill.id, 0, fill.account, fill.instrument,
+    const std::uint64_t traced_id = fill_id_in_history(fill.id, shard_of(fill.account),
+                                                       placement_.first_shard_of(fill.account));
+    observer_.on_event(now, {fill.token, fill.price, traced_id, 0, fill.account, fill.instrument,
                              fill.quantity, kind, fill.side});
     if (late) {
         copy.hold(now + mischief_.delay, fill);
@@ -46,6 +48,19 @@ void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
     }
     fill.awaits_next = false;
     if (happens(mischief_.repeat_chance)) copy.hold(now + mischief_.delay, fill);
+}
+
+void Clearing::place(std::span<const Placed> rows) {
+    for (const Placed& row : rows) placement_.take(row);
+}
+
+void Clearing::on_switch(const SwitchAccounts& message) {
+    place(message.rows);
+    drop_copies_[message.receiver].push(message.mark());
+    if (message.giver == message.receiver) return;
+    // The giver passes nothing on after its mark.
+    drop_copies_[message.giver].release_held(Instant::max());
+    drop_copies_[message.giver].push(message.mark());
 }
 
 void Clearing::name_order(const DropEvent& order, VenueIds ids) {
@@ -117,7 +132,7 @@ Clearing::Saved Clearing::save() const {
 }
 
 void Clearing::restore(const Saved& saved) {
-    for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
+    for (std::uint32_t shard = 0; shard < saved.drop_copies.size(); ++shard) {
         drop_copies_[shard].restore(saved.drop_copies[shard]);
     }
     for (const NetFill& each : saved.net_fills) {

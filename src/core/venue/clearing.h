@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/split_map.h"
-#include "protocol/placement.h"
+#include "protocol/moves.h"
 #include "protocol/reference.h"
 #include "protocol/settings.h"
 #include "protocol/traders.h"
@@ -42,6 +42,9 @@ public:
     // `login` is none if it is closed.
     void on_execution(TraderKey trader, Incarnation login);
     [[nodiscard]] std::uint32_t shard_of(AccountId id) const { return placement_.shard_of(id); }
+    [[nodiscard]] const Placement& placement() const { return placement_; }
+    void place(std::span<const Placed> rows);
+    void on_switch(const SwitchAccounts& message);
     DropCopy& drop_copy(std::uint32_t shard) { return drop_copies_[shard]; }
     [[nodiscard]] const DropCopy& drop_copy(std::uint32_t shard) const {
         return drop_copies_[shard];
@@ -60,7 +63,7 @@ public:
     [[nodiscard]] std::vector<NetFill> net_fills() const;
     [[nodiscard]] Quantity net_fills_of(AccountId account, InstrumentId instrument) const;
     [[nodiscard]] Saved save() const;
-    // `saved` must have a drop copy for each shard.
+    // `saved` may lack the drop copies of added shards.
     void restore(const Saved& saved);
 
 private:

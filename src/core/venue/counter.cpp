@@ -29,17 +29,24 @@ Counter::Counter(Host& host, const Settings& settings, ExchangeObserver* observe
       logins_(settings.topology),
       clearing_(host, settings.topology, observer_) {}
 
+// A shard is added while some nodes still run without it, and must not cut its neighbours off.
+bool Counter::knows(std::uint32_t shard) {
+    if (shard >= shards_max) host_.reject_frame();
+    return shard < settings_.topology.shards;
+}
+
 void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<OrderBatch>(frame, [&](const auto& batch) { on_orders(now, from, batch); });
     host_.dispatch<LabelledBatch>(frame, [&](const LabelledBatch& whole) {
         on_orders(now, from, whole.batch, whole.labels);
     });
     host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
-        if (confirm.shard >= settings_.topology.shards) return host_.reject_frame();
+        if (!knows(confirm.shard)) return;
         clearing_.drop_copy(confirm.shard).on_confirm(now, from, confirm);
     });
     host_.dispatch<CloseLogin>(frame, [&](const auto& request) { on_close(now, request, false); });
     host_.dispatch<SumLogin>(frame, [&](const auto& sum) { on_close(now, sum.close, true); });
+    host_.dispatch<SwitchAccounts>(frame, [&](const auto& message) { on_switch(message); });
     host_.dispatch<LoginSilent>(frame, [&](const auto& silent) { on_silent(now, silent.login); });
     host_.dispatch<DatedCancel>(frame, [&](const DatedCancel& dated) {
         on_cancel(now, dated.decided, {dated.cancel_type, dated.cancel});
@@ -65,7 +72,7 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<KilledQuery>(
         frame, [&](KilledQuery query) { host_.send(from, TraderView{orders_under(now, query)}); });
     host_.dispatch<ArrearsQuery>(frame, [&](ArrearsQuery query) {
-        if (query.shard >= settings_.topology.shards) return host_.reject_frame();
+        if (!knows(query.shard)) return;
         Arrears arrears{query.shard, clearing_.drop_copy(query.shard).is_level(now)};
         for (std::uint32_t place = 0; place < logins_.size(); ++place) {
             const Login& login = logins_[place];
@@ -78,7 +85,7 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
         for (const Token& token : cancel.tokens) orders().cancel_for_deficit(now, token);
     });
     host_.dispatch<HeldPositions>(frame, [&](const HeldPositions& told) {
-        if (told.shard >= settings_.topology.shards) return host_.reject_frame();
+        if (!knows(told.shard)) return;
         orders().on_positions(now, told);
         orders().guard_reduce_only(now);
     });
@@ -145,7 +152,8 @@ Buffer Counter::save(Instant now) const {
                 .counted_traders = clearing_.counted_traders(),
                 .logins = logins_.save(),
                 .clearing = clearing_.save(),
-                .market = orders().save(now)};
+                .market = orders().save(now),
+                .moved = clearing_.placement().rows()};
     saved.handlings = orders().save_handlings(saved.market);
     orders().finish_lists_in(saved.clearing);
     return encode(saved);
@@ -182,9 +190,10 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
                        take(5, saved.former) && take(6, saved.positions) &&
                        take(7, saved.traders) && take(7, saved.counted_traders) &&
                        take(1, saved.logins) && take(1, saved.clearing) && take(1, saved.market) &&
-                       bytes.empty();
+                       (bytes.empty() || take(9, saved.moved)) && bytes.empty();
     if (!whole) return failure("the exchange's saved state is damaged");
-    if (saved.clearing.drop_copies.size() != settings_.topology.shards) {
+    if (const std::size_t shards = saved.clearing.drop_copies.size();
+        shards > settings_.topology.shards || shards < settings_.topology.founding_shards()) {
         return failure("the exchange's saved state has {} shards, but the cluster has {}",
                        saved.clearing.drop_copies.size(), settings_.topology.shards);
     }
@@ -193,6 +202,7 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
         logins_.restore(now, saved.logins[place], saved.amends[place]);
     }
     clearing_.restore(saved.clearing);
+    clearing_.place(saved.moved);
     clearing_.count_executions_of(std::move(saved.counted_traders));
     if (format.second <= 3) orders().sum_all_orders_alike();
     if (format.second <= 6) orders().sum_without_marks();
@@ -246,8 +256,19 @@ void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
     orders().guard_reduce_only(now);
 }
 
+void Counter::on_switch(const SwitchAccounts& message) {
+    const auto is_sound = [&](const Placed& row) {
+        return row.shard == message.receiver && row.account == without_generation(row.account);
+    };
+    if (std::max(message.giver, message.receiver) >= settings_.topology.shards ||
+        !std::ranges::all_of(message.rows, is_sound))
+        return host_.reject_frame();
+    clearing_.on_switch(message);
+    orders().on_moves();
+}
+
 void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {
-    if (request.shard >= settings_.topology.shards) return host_.reject_frame();
+    if (!knows(request.shard)) return;
     Login& login = logins_.named(request.login);
     const bool is_counted = request.saved_serial != CloseLogin::uncounted;
     if (login.answered(request.shard))

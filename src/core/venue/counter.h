@@ -27,6 +27,9 @@ public:
         std::vector<Logins::Saved> logins;
         Clearing::Saved clearing;
         Orders::Saved market;
+        std::vector<Placed> moved;  // Since version 9, and only if there are any.
+
+        [[nodiscard]] std::size_t fields_stored() const { return moved.empty() ? 10 : 11; }
     };
     // For restore().
     static Buffer encode(const Saved& saved);
@@ -68,9 +71,11 @@ protected:
 private:
     [[nodiscard]] std::uint64_t drop_backlog() const;
     std::uint64_t orders_under(Instant now, KilledQuery query);
+    bool knows(std::uint32_t shard);
     void warn_of_lag(Instant now);
     void on_orders(Instant now, NodeId from, const OrderBatch& batch,
                    std::span<const PlacedLabels> labels = {});
+    void on_switch(const SwitchAccounts& message);
     void on_close(Instant now, const CloseLogin& request, bool with_sums);
     void say_closed(NodeId to, const Login& login);
     void on_silent(Instant now, Incarnation id);

@@ -241,7 +241,9 @@ void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
     if (!login.session) {
         // A shard that has yet to close the login will just not find the order resting.
         const std::uint32_t shard = clearing_.shard_of(order.account);
-        if (login.answered(shard)) clearing_.drop_copy(shard).push(event);
+        // One to which the account has moved may have the order from its giver.
+        const bool has_moved = clearing_.placement().row_of(order.account).moves != 0;
+        if (login.answered(shard) || has_moved) clearing_.drop_copy(shard).push(event);
     }
 }
 

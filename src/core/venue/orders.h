@@ -78,6 +78,7 @@ public:
     void sum_without_marks() { sums_have_marks_ = false; }  // Likewise, as bcb2ba6 did.
     void continue_lists();
     [[nodiscard]] std::uint64_t unlisted() const;
+    void on_moves() { unasked_.clear(); }
     void finish_lists_in(Clearing::Saved& saved) const;
     [[nodiscard]] std::vector<UnfinishedList> unfinished_lists() const;
     void resume_list(const UnfinishedList& list);

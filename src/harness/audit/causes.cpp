@@ -51,7 +51,7 @@ Causes::Causes(const Evidence& evidence, AccountId account, const Orders& orders
     for (std::uint32_t number = 0; number < evidence.lives.size(); ++number) {
         const Life& life = evidence.lives[number];
         if (life.death_ns == never) continue;
-        const Lease& lease = life.leases[evidence.settings.topology.shard_of(account)];
+        const Lease& lease = evidence.last_lease(life, account);
         unreclaimed_.emplace_back(life.death_ns, lease.reclaimed_ns);
     }
 }

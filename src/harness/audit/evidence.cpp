@@ -76,10 +76,15 @@ Evidence::Evidence(const History& history, Reference reference_data, const Optio
       fills(by_account<FillRecord>(history, clocks, options)),
       approvals(by_account<ApprovalRecord>(history, clocks, options)),
       traces(by_account<TraceRecord>(history, clocks, options)),
+      whereabouts(settings.topology),
       lives(settings.topology, traces.sources(), clients, outages),
       floor_trip_ns(floor_trip_ns_of(history)),
       hindrances(setup, traces.sources(), outages, floor_trip_ns),
       entries(traces.sources().size()) {
+    for (const auto& log : traces.sources()) {
+        for (const TraceRecord& record : log.records)
+            whereabouts.take(record.trace, record.time_ns + log.offset_ns);
+    }
     in_parallel(options.threads, entries.size(), [&](std::size_t log, unsigned) {
         entries[log].resize(settings.topology.shards);
         for (const TraceRecord& record : traces.sources()[log].records) {
@@ -92,11 +97,21 @@ Evidence::Evidence(const History& history, Reference reference_data, const Optio
 }
 
 EntryStart Evidence::entry_of(const TraceRecord& record, std::size_t log) const {
-    const auto& starts = entries[log][settings.topology.shard_of(AccountId{record.trace.subject})];
-    const auto after = std::partition_point(
-        starts.begin(), starts.end(), [&](const EntryStart& at) { return at.marker < &record; });
-    if (after == starts.begin()) return {traces.sources()[log].records.data(), 0};
-    return after[-1];
+    EntryStart latest{traces.sources()[log].records.data(), 0};
+    for (const auto& stay : whereabouts.stays_of(AccountId{record.trace.subject})) {
+        const auto& starts = entries[log][stay.shard];
+        const auto after = std::ranges::lower_bound(starts, &record, {}, &EntryStart::marker);
+        if (after != starts.begin() && after[-1].marker >= latest.marker) latest = after[-1];
+    }
+    return latest;
+}
+
+const Lease& Evidence::last_lease(const Life& life, AccountId account) const {
+    const std::span stays = whereabouts.stays_of(account);
+    const auto* stay = stays.data();
+    while (stay != &stays.back() && life.leases[stay->shard].first_reclaimed_ns() > stay->to_ns)
+        ++stay;
+    return life.leases[stay->shard];
 }
 
 }  // namespace headroom::audit

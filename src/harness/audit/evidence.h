@@ -6,6 +6,7 @@
 #include "audit/hindrances.h"
 #include "audit/lives.h"
 #include "audit/partition.h"
+#include "audit/whereabouts.h"
 
 namespace headroom::audit {
 
@@ -29,6 +30,8 @@ struct Evidence {
         return cells[index_of(id)];
     }
     [[nodiscard]] EntryStart entry_of(const history::TraceRecord& record, std::size_t log) const;
+    // With the shard that had the account when it reclaimed the life, or else with the last.
+    [[nodiscard]] const Lease& last_lease(const Life& life, AccountId account) const;
 
     const history::Setup& setup;
     const Settings& settings;
@@ -46,6 +49,7 @@ struct Evidence {
     Partition<history::FillRecord> fills;
     Partition<history::ApprovalRecord> approvals;
     Partition<history::TraceRecord> traces;  // Those whose subject is an account.
+    Whereabouts whereabouts;
     Lives lives;
     std::int64_t floor_trip_ns;  // A round trip on the run's links.
     Hindrances hindrances;

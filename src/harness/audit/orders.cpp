@@ -224,7 +224,7 @@ private:
         orders_.steps.push_back({time_ns, static_cast<std::uint32_t>(index), kind});
     }
     [[nodiscard]] const Lease& lease_of(const Approval& approval) const {
-        return evidence_.lives[approval.life].leases[shard_];
+        return evidence_.last_lease(evidence_.lives[approval.life], account_);
     }
     [[nodiscard]] std::int64_t reclaimed_ns(const Approval& approval) const {
         if (!approval.is_described) return lease_of(approval).reclaimed_ns;
@@ -238,7 +238,6 @@ private:
 
     const Evidence& evidence_;
     AccountId account_;
-    std::uint32_t shard_ = evidence_.settings.topology.shard_of(account_);
     Findings& findings_;
     Orders orders_;
     std::size_t answered_ = 0;  // The approvals that clients saw come first.

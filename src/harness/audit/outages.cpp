@@ -45,8 +45,8 @@ std::vector<Outage> read_outages(const History& history, const Clocks& clocks) {
 }
 
 std::int64_t unbookable_until_ns(std::span<const Outage> outages, const Topology& topology,
-                                 const FillRecord& fill, std::int64_t from_ns, std::int64_t to_ns) {
-    const std::uint32_t shard = topology.shard_of(fill.account);
+                                 std::uint32_t shard, const FillRecord& fill, std::int64_t from_ns,
+                                 std::int64_t to_ns) {
     const journal::Placement keepers(topology, journal::journal_of_shard(shard));
     const auto books_fills = [&](const Outage& outage) {
         return outage.target == FaultTarget::ledger

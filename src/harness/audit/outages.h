@@ -35,7 +35,7 @@ std::vector<Outage> read_outages(const history::History& history, const Clocks& 
 // the interval, or of that exchange, which is outside the firm: nothing can book a fill that it
 // withholds. With no such fault it is `-never`.
 std::int64_t unbookable_until_ns(std::span<const Outage> outages, const Topology& topology,
-                                 const history::FillRecord& fill, std::int64_t from_ns,
-                                 std::int64_t to_ns);
+                                 std::uint32_t shard, const history::FillRecord& fill,
+                                 std::int64_t from_ns, std::int64_t to_ns);
 
 }  // namespace headroom::audit

@@ -268,9 +268,9 @@ private:
             weigh(time_ns, order, swap, fit, flow);
             if (flow.denied_valid != 0) {
                 ++findings_.causes[raw(causes_.find(time_ns, check, swap, room_))];
-                ++findings_
-                      .denials[{(time_ns - findings_.start_ns) / Denial::step_ns,
-                                evidence_.settings.topology.shard_of(account_), raw(order.reason)}];
+                ++findings_.denials[{(time_ns - findings_.start_ns) / Denial::step_ns,
+                                     evidence_.whereabouts.shard_at(account_, time_ns),
+                                     raw(order.reason)}];
             }
             if (is_approved) judge_approval(step, check, swap, fit);
         } else if (is_approved) {
@@ -388,8 +388,14 @@ private:
     // Both times are the gateway's own, so no alignment of clocks enters the lease's length.
     void check_lease(std::int64_t time_ns, const Check& check) {
         const Life& life = evidence_.lives[orders_.approvals[check.approval].life];
-        const Lease& lease = life.leases[evidence_.settings.topology.shard_of(account_)];
-        const std::int64_t requested_ns = lease.requested_ns(time_ns + evidence_.clocks.doubt_ns);
+        // A shard's lease covers an account only if it was granted before the account left.
+        const std::int64_t doubt_ns = evidence_.clocks.doubt_ns;
+        std::int64_t requested_ns = -never;
+        for (const auto& [shard, from_ns, to_ns] : evidence_.whereabouts.stays_of(account_)) {
+            if (from_ns > time_ns + doubt_ns) break;
+            requested_ns = std::max(
+                requested_ns, life.leases[shard].requested_ns(std::min(time_ns, to_ns) + doubt_ns));
+        }
         const std::int64_t over_ns =
             check.order->decided_ns - requested_ns - evidence_.settings.lease_term.count();
         if (over_ns <= 0) return;
@@ -433,7 +439,7 @@ private:
         over_ns = over_without_bids_ns(time_ns, past);
         if (over_ns <= allowed_ns) return findings_.add(Count::over_by_passed_bids);
         const std::int64_t delay_ns = evidence_.hindrances.delay_ns(
-            evidence_.settings.topology.shard_of(account_), time_ns - over_ns, time_ns);
+            evidence_.whereabouts.shard_at(account_, time_ns), time_ns - over_ns, time_ns);
         if (over_ns <= allowed_ns + delay_ns + check.order->called_before_ns) return;
         findings_.add(Violation::late_reaction, time_ns,
                       "{}: gateway {} went over what prices had allowed for {:.1f} ms, of which "

@@ -129,9 +129,14 @@ void check_saved(const Evidence& evidence, const Fill& fill, Findings& findings)
     const std::int64_t lag_ns = fill.saved_ns - fill.time_ns;
     findings.fill_lag_ns.add(lag_ns);
     if (lag_ns <= fill_lag_ns_max + evidence.clocks.doubt_ns) return;
-    if (fill.saved_ns - lag_after_outage_ns_max >
-        unbookable_until_ns(evidence.outages, evidence.settings.topology, record, fill.time_ns,
-                            fill.saved_ns)) {
+    std::int64_t until_ns = -never;
+    for (const std::int64_t time_ns : {fill.time_ns, fill.saved_ns}) {
+        const std::uint32_t shard = evidence.whereabouts.shard_at(record.account, time_ns);
+        until_ns =
+            std::max(until_ns, unbookable_until_ns(evidence.outages, evidence.settings.topology,
+                                                   shard, record, fill.time_ns, fill.saved_ns));
+    }
+    if (fill.saved_ns - lag_after_outage_ns_max > until_ns) {
         findings.add(Violation::fill_late, fill.time_ns, "{}: fill {} of exchange {} took {} ms",
                      evidence.name_of(record.account), record.id, record.exchange,
                      lag_ns / 1'000'000);

@@ -75,7 +75,7 @@ TermsLog::TermsLog(const Evidence& evidence)
     }
 }
 
-std::vector<TracedTerm> TermsLog::covering(Term term, AccountId account,
+std::vector<TracedTerm> TermsLog::covering(std::uint32_t shard, Term term, AccountId account,
                                            InstrumentId instrument) const {
     const Contract contract = evidence_.reference.contract(instrument);
     const std::uint64_t kind = std::min(raw(contract.kind), raw(TermsKind::option));
@@ -91,8 +91,7 @@ std::vector<TracedTerm> TermsLog::covering(Term term, AccountId account,
     std::vector<TracedTerm> all;
     for (const auto& [scope, owner] : owners) {
         for (const InstrumentId id : {any_instrument, contract.underlying, instrument}) {
-            const auto found = changes_.find(
-                {evidence_.settings.topology.shard_of(account), term, scope, owner, id});
+            const auto found = changes_.find({shard, term, scope, owner, id});
             if (found != changes_.end())
                 std::ranges::copy_if(found->second, std::back_inserter(all), covers);
         }
@@ -103,13 +102,26 @@ std::vector<TracedTerm> TermsLog::covering(Term term, AccountId account,
 
 std::int64_t TermsLog::loosest(Term term, AccountId account, InstrumentId instrument,
                                std::int64_t time_ns) const {
-    const std::uint32_t shard = evidence_.settings.topology.shard_of(account);
+    const std::int64_t doubt_ns = evidence_.clocks.doubt_ns;
+    std::int64_t most = INT64_MIN;
+    for (const auto& [shard, from_ns, to_ns] : evidence_.whereabouts.stays_of(account)) {
+        if (from_ns > time_ns + doubt_ns) break;
+        // A gateway may go by the giver's terms for the rest of its lease.
+        if (time_ns > to_ns + evidence_.settings.lease_term.count() + doubt_ns) continue;
+        most = std::max(most, loosest_on(shard, term, account, instrument,
+                                         std::min(time_ns, to_ns - 2 * doubt_ns - 1)));
+    }
+    return most == INT64_MIN ? INT64_MAX : most;
+}
+
+std::int64_t TermsLog::loosest_on(std::uint32_t shard, Term term, AccountId account,
+                                  InstrumentId instrument, std::int64_t time_ns) const {
     const std::int64_t doubt_ns = evidence_.clocks.doubt_ns;
     const std::uint64_t oldest =
         std::max(version_at(in_force_[shard], time_ns - doubt_ns - 1),
                  version_at(saved_[shard], time_ns - doubt_ns - news_ns_max()));
     const std::uint64_t newest = version_at(saved_[shard], time_ns + doubt_ns);
-    const std::vector<TracedTerm> changes = covering(term, account, instrument);
+    const std::vector<TracedTerm> changes = covering(shard, term, account, instrument);
     std::int64_t most = value_at(changes, oldest);
     for (const TracedTerm& each : changes) {
         if (each.version > oldest && each.version <= newest)

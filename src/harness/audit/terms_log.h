@@ -29,8 +29,11 @@ private:
     // The shard, the term, the scope, the owner and the instrument.
     using Place = std::tuple<std::uint32_t, Term, Scope, std::uint32_t, InstrumentId>;
 
-    [[nodiscard]] std::vector<TracedTerm> covering(Term term, AccountId account,
+    [[nodiscard]] std::vector<TracedTerm> covering(std::uint32_t shard, Term term,
+                                                   AccountId account,
                                                    InstrumentId instrument) const;
+    [[nodiscard]] std::int64_t loosest_on(std::uint32_t shard, Term term, AccountId account,
+                                          InstrumentId instrument, std::int64_t time_ns) const;
 
     const Evidence& evidence_;
     std::map<Place, std::vector<TracedTerm>> changes_;

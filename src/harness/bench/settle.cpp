@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "cluster/probes.h"
+#include "protocol/moves.h"
 #include "runtime/clock.h"
 #include "venue/control.h"
 
@@ -84,12 +85,17 @@ Result<Details> shard_books(const config::ClusterFile& file, std::uint32_t shard
     auto client = cluster::connect(file);
     if (!client) return tl::unexpected(client.error());
     Details details;
-    const std::uint32_t shards = file.settings.topology.shards;
-    for (std::uint32_t next = shard; next < accounts;) {
+    Placement placement(file.settings.topology);
+    const auto moves =
+        client->ask<PlacementView>(file.replicas(shard), PlacementQuery{shard}, answer_patience,
+                                   [&](const PlacementView& view) { return view.shard == shard; });
+    if (!moves) return failure("shard {} did not say which accounts it has", shard);
+    for (const Placed& row : moves->message.news.rows) placement.take(row);
+    const std::vector<AccountId> ids = placement.accounts_on(shard, accounts);
+    for (std::size_t next = 0; next < ids.size();) {
         AccountQuery query{.shard = shard};
-        for (; next < accounts && query.accounts.size() < accounts_per_query; next += shards) {
-            query.accounts.push_back(AccountId{next});
-        }
+        while (next < ids.size() && query.accounts.size() < accounts_per_query)
+            query.accounts.push_back(ids[next++]);
         auto reply = client->ask<AccountView>(
             file.replicas(shard), query, 4 * answer_patience, [&](const AccountView& view) {
                 return !view.accounts.empty() &&

@@ -26,6 +26,7 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (journal_.on_message(now, from, frame) || !broker_) return;
+        dispatch<SwitchAccounts>(frame, [&](const auto& message) { venue_.on_switch(message); });
         const auto on_ping = [&](ExchangePing ping) {
             if (is_up_ && !gate_.is_stalled(now) && broker_->lets_orders_resume(now))
                 host_.send(from, ExchangePong{ping, now});

@@ -48,6 +48,7 @@ void report_failure(Shared& shared, std::uint64_t seed, std::string_view problem
         tally.approved += outcome.approved;
         tally.faults += outcome.faults;
         tally.reclaims += outcome.reclaims;
+        tally.moves += outcome.moves;
         tally.takeovers += outcome.takeovers;
         tally.simulated_ms += outcome.length / 1ms;
         if (!outcome.problem.empty()) report_failure(shared, seed, outcome.problem);
@@ -97,6 +98,7 @@ Result<Tally> run_campaign(const Campaign& campaign) {
         sum.approved += each.approved;
         sum.faults += each.faults;
         sum.reclaims += each.reclaims;
+        sum.moves += each.moves;
         sum.takeovers += each.takeovers;
         sum.simulated_ms += each.simulated_ms;
     }

@@ -20,6 +20,7 @@ struct Tally {
     std::uint64_t faults = 0;
     std::uint64_t reclaims = 0;
     std::uint64_t takeovers = 0;
+    std::uint64_t moves = 0;
     std::uint64_t simulated_ms = 0;
 };
 

@@ -17,7 +17,8 @@ Result<> check_reclaims(Cluster& cluster) {
         for (const Ticket& ticket : cluster.gateway(gateway_of(incarnation)).tickets()) {
             if (ticket.decided_at > time && ticket.approved() &&
                 ticket.order.id.connection.incarnation == incarnation &&
-                cluster.settings().topology.shard_of(ticket.order.account) == trace.subject) {
+                cluster.whereabouts().shard_at(ticket.order.account, ticket.decided_at.count()) ==
+                    trace.subject) {
                 return failure(
                     "early_reclaim: {:x} approved at {:.6f} s, but was reclaimed at {:.6f} s",
                     raw(incarnation), seconds_in(ticket.decided_at), seconds_in(time));

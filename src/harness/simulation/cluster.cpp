@@ -182,7 +182,8 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < settings().archivers; ++index) {
         add_with_disk({Role::archiver, index}, [this, index](Host& host, journal::Disk& disk) {
-            return archive::make_archiver(host, disk, settings(), index, blueprint_.archiver_sizes);
+            return archive::make_archiver(host, disk, settings_of({Role::archiver, index}), index,
+                                          blueprint_.archiver_sizes);
         });
     }
 }
@@ -201,8 +202,8 @@ void Cluster::add_exchange(std::uint32_t index) {
     world_->add({Role::exchange, index}, [this, index](Host& host) -> std::unique_ptr<Node> {
         if (!blueprint_.has_adapters)
             return venue::make_exchange(host, settings(), firm(), &venues_->exchanges[index]);
-        return make_adapter(*world_, settings(), firm(), index, real_venues_[index],
-                            blueprint_.adapters_send_ahead);
+        return make_adapter(*world_, settings_of({Role::exchange, index}), firm(), index,
+                            real_venues_[index], blueprint_.adapters_send_ahead);
     });
 }
 
@@ -210,6 +211,22 @@ void Cluster::add_ledger(std::uint32_t index) {
     add_with_disk({Role::ledger, index}, [this, index](Host& host, journal::Disk& disk) {
         return make_ledger(host, disk, index);
     });
+}
+
+Settings& Cluster::settings_of(NodeId node) {
+    const auto [own, is_new] = own_settings_.try_emplace(node, settings());
+    Topology& topology = own->second.topology;
+    if (is_new) topology.shards -= std::exchange(topology.added_shards, 0);
+    return own->second;
+}
+
+void Cluster::restart_with_all_shards(NodeId node) {
+    const bool is_recorded = node.role != Role::archiver;
+    is_recorded ? apply(Fault::kill, node) : world_->kill(node);
+    settings_of(node).topology.shards = settings().topology.shards;
+    settings_of(node).topology.added_shards = settings().topology.added_shards;
+    is_recorded ? apply(Fault::start, node) : world_->start(node);
+    has_added_shards_ = true;
 }
 
 void Cluster::add_ledgers(std::uint32_t count) {
@@ -236,7 +253,9 @@ Result<> Cluster::wait_until_ready(Duration timeout) {
             world_->run_for(10ms);
         }
     }
-    for (std::uint32_t shard = 0; shard < leaders_.size(); ++shard) {
+    const Topology& topology = settings().topology;
+    const std::uint32_t shards = has_added_shards_ ? topology.shards : topology.founding_shards();
+    for (std::uint32_t shard = 0; shard < shards; ++shard) {
         while (!tool_->shard(shard).value_or(ShardView{}).opened) {
             if (world_->now() > deadline) return failure("shard {} did not open", shard);
             world_->run_for(10ms);
@@ -259,6 +278,7 @@ void Cluster::on_trace(NodeId node, Trace trace) {
     }
     trace_logs_.at(node).append({history_ns(world_->now()), trace});
     traces_.push_back({world_->now(), node, trace});
+    whereabouts_.take(trace, world_->now().count());
     if (trace.kind == TraceKind::reclaimed) {
         const auto incarnation = static_cast<Incarnation>(trace.values[0]);
         const std::uint32_t index = gateway_of(incarnation);

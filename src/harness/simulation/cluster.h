@@ -6,6 +6,7 @@
 
 #include "archive/archiver.h"
 #include "audit/audit.h"
+#include "audit/whereabouts.h"
 #include "journal/keeper.h"
 #include "journal/memory_disk.h"
 #include "journal/replica.h"
@@ -42,6 +43,7 @@ struct Blueprint {
     // Each exchange is then an adapter in front of a RealVenue.
     bool has_adapters = false;
     bool adapters_send_ahead = true;
+    bool moves_accounts = false;  // Whenever faults are injected.
     // If set, each ledger node runs inside what this returns, such as a stopwatch.
     std::function<std::unique_ptr<Node>(std::unique_ptr<Node>)> wrap_ledger;
     std::FILE* log = nullptr;  // If set, gets every fault, log line, trace and answer.
@@ -90,6 +92,12 @@ public:
     [[nodiscard]] journal::MemoryDisk& disk(NodeId node) { return disks_.at(node); }
     // The last node to have led the shard.
     [[nodiscard]] NodeId leader(std::uint32_t shard) const { return leaders_.at(shard); }
+    [[nodiscard]] bool moves_accounts() const { return blueprint_.moves_accounts; }
+    // Its times are the world's, in nanoseconds.
+    [[nodiscard]] const audit::Whereabouts& whereabouts() const { return whereabouts_; }
+    [[nodiscard]] std::uint32_t shard_of(AccountId id) const {
+        return whereabouts_.last_shard_of(id);
+    }
     [[nodiscard]] const std::vector<Traced>& traces() const { return traces_; }
     [[nodiscard]] const std::vector<std::string>& alerts() const { return alerts_; }
     [[nodiscard]] const std::vector<Accepted>& accepted() const { return accepted_; }
@@ -103,9 +111,9 @@ public:
     // Only the new nodes and the tool know of them.
     void add_ledgers(std::uint32_t count);
     // The node's own copy. Only its counts of nodes may change while it runs.
-    [[nodiscard]] Settings& settings_of(NodeId node) {
-        return own_settings_.try_emplace(node, settings()).first->second;
-    }
+    [[nodiscard]] Settings& settings_of(NodeId node);
+    // Until then a node has none of the topology's added shards.
+    void restart_with_all_shards(NodeId node);
 
     // Records the fault or repair, and applies it to the whole node. A rollback goes to the last
     // copy_disk(), and `degrade` is only recorded.
@@ -147,6 +155,7 @@ private:
     history::Log<history::FaultRecord> faults_;
     std::map<NodeId, history::Log<history::TraceRecord>> trace_logs_;
     std::vector<Traced> traces_;
+    audit::Whereabouts whereabouts_{blueprint_.settings.topology};
     std::vector<std::string> alerts_;
     std::vector<Accepted> accepted_;
     std::deque<ExchangeEvent> events_;
@@ -164,6 +173,7 @@ private:
     std::deque<Terminal> terminals_;
     Operator* tool_ = nullptr;
     Duration ready_at_{};
+    bool has_added_shards_ = false;
 };
 
 }  // namespace headroom::sim

@@ -106,7 +106,7 @@ void DeficitWatch::on_send(NodeId from, NodeId to, Frame frame) {
                           [](const ExchangeEvent& each) { return each.event.token; });
     INVARIANT(order != cluster_.exchange_events().end());
     const AccountId account = order->event.account;
-    const bool leads = from == cluster_.leader(cluster_.settings().topology.shard_of(account));
+    const bool leads = from == cluster_.leader(cluster_.shard_of(account));
     if (!leads && std::ranges::any_of(cancels_, is_copy)) return;
     cluster_.world().narrate("{}: cancels {} orders of account {} for a deficit", node_name(from),
                              tokens.size(), raw(account));

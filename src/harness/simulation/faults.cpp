@@ -58,6 +58,7 @@ void Faults::inject(Duration length, std::uint32_t count) {
         cluster_.copy_disk(node);
         world_.after(random_.between(0s, length), [this, node] { cluster_.copy_disk(node); });
     }
+    if (cluster_.moves_accounts()) schedule_moves(length);
     Duration at{};
     for (; count > 0; --count) {
         // A fault often comes while the cluster is still reacting to the last.

@@ -34,6 +34,9 @@ private:
     using Fault = Cluster::Fault;
 
     void strike();
+    void schedule_moves(Duration length);
+    void move_accounts(Duration end);
+    void ambush_move(const MoveRequest& move);
     [[nodiscard]] std::optional<NodeId> claim(std::initializer_list<Role> roles);
     void repair_later(NodeId node, Duration length, std::function<void()> repair);
     void take_down(Fault fault, NodeId node, Duration length);

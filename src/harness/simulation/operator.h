@@ -7,6 +7,7 @@
 #include "history/history.h"
 #include "ledger/room_view.h"
 #include "protocol/kept_kill.h"
+#include "protocol/moves.h"
 #include "protocol/open_lots.h"
 #include "venue/control.h"
 #include "world/world.h"
@@ -32,6 +33,9 @@ public:
     // These return at once.
     std::uint64_t command(Command command);
     void repeat(std::uint64_t command);
+    // `then` is told how it has ended.
+    void move(MoveRequest request, std::function<void(MoveState)> then = {});
+    [[nodiscard]] bool is_moving() const { return !moving_.empty(); }
     void control(std::uint32_t exchange, venue::ExchangeControl control);
     void trade_outside(venue::OutsideTrade trade);
     // Empty unless some shard has rejected the command.
@@ -79,6 +83,7 @@ private:
     template <class Message>
     void post(Key key, std::vector<NodeId> receivers, const Message& message);
     void send(const Command& command, bool is_repeat);
+    void on_reply(const CommandReply& reply, Key& key);
     // As the real tool does, if a kill is not in force soon.
     void have_kept(const Command& kill, bool is_repeat);
     template <class Reply>
@@ -86,6 +91,9 @@ private:
 
     World& world_;
     Topology topology_;
+    Placement placement_{topology_};                                  // As shards have answered.
+    std::map<std::uint64_t, std::function<void(MoveState)>> moving_;  // By attempt.
+    bool has_moved_any_ = false;
     std::uint32_t ledgers_added_ = 0;
     std::map<Key, Request> requests_;
     std::vector<Given> given_;

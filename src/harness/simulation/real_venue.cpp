@@ -273,7 +273,8 @@ void RealVenue::on_drops(const DropBatch& batch, const Topology& topology) {
             marks_[mark->second].is_named = true;
         if (const auto fill = parse_number<std::size_t>(ids.exec_id);
             fill && event.kind == DropKind::fill) {
-            parts_[*fill][event.id] = event;
+            const std::uint32_t first = topology.shard_of(without_generation(event.account));
+            parts_[*fill][fill_id_in_history(event.id, batch.shard, first)] = event;
             if (ids.fields != fields_of_fill(happenings_.at(*fill).event.quantity))
                 problem_ =
                     fmt::format("fields_lost: fill {} is recorded with {:?}", *fill, ids.fields);
@@ -290,7 +291,8 @@ void RealVenue::on_closed(Incarnation login, std::uint32_t shard, const Topology
         const Marked& marked = marks_[order.first];
         const bool is_spent = order.status != 'A' && !order.is_open() && order.filled == 0;
         if (marked.login != login || marked.is_named || (is_spent && !habits_.resends) ||
-            topology.shard_of(marked.request.account) != shard)
+            topology.shard_of(marked.request.account) != shard ||
+            moved_.contains(marked.request.account))
             continue;
         problem_ = fmt::format("disowned: login {:x} was closed without {}, which venue {} has",
                                raw(login), order.id, index_);

@@ -5,11 +5,12 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "fix_codec/codec.h"
 #include "headroom/adapter.h"
 #include "history/history.h"
-#include "protocol/exchange.h"
+#include "protocol/moves.h"
 #include "venue/observer.h"
 #include "world/world.h"
 
@@ -51,6 +52,10 @@ public:
     void mark(Incarnation login, OrderRequest& request);
     // For all that the adapter lets out to the cluster.
     void on_reports(const ReportBatch& batch);
+    // Their orders may then be named in one drop copy, and listed in another.
+    void on_switch(const SwitchAccounts& message) {
+        for (const Placed& row : message.rows) moved_.insert(row.account);
+    }
     void on_drops(const DropBatch& batch, const Topology& topology);
 
     [[nodiscard]] const Habits& habits() const { return habits_; }
@@ -115,6 +120,7 @@ private:
     std::vector<Happening> happenings_;  // A fill's place is its ExecID.
     std::map<std::size_t, std::map<std::uint64_t, DropEvent>>
         parts_;  // By that, and the fill's id.
+    std::set<AccountId> moved_;
     std::string problem_;
 };
 

@@ -15,6 +15,7 @@
 #include "simulation/firm.h"
 #include "simulation/late_import.h"
 #include "simulation/misprints.h"
+#include "simulation/moves.h"
 #include "simulation/night.h"
 #include "simulation/storage.h"
 #include "simulation/stream_watch.h"
@@ -71,6 +72,7 @@ bool has_ticks(std::uint64_t seed) {
     return seed >= first_tick_seed && seed < first_storage_seed &&
            seed % 1'000'000'000 >= 500'000'000;
 }
+bool adds_a_shard(std::uint64_t seed) { return moves_accounts(seed) && seed % 7 % 3 == 0; }
 // The blinding faults move prices, which a night must not.
 bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
 bool has_algorithms(std::uint64_t seed) {
@@ -81,12 +83,14 @@ bool sells_short(std::uint64_t seed) {
 }
 
 Blueprint draw_blueprint(Random& random, bool varied, bool with_carry, std::uint32_t archivers,
-                         bool has_threads = false, bool with_ticks = false) {
+                         bool has_threads = false, bool with_ticks = false,
+                         bool has_moves = false) {
     Blueprint blueprint;
     Settings& settings = blueprint.settings;
     Topology& topology = settings.topology;
     topology.gateways = 2 + random.below(3);
-    topology.shards = has_threads ? 2 + random.below(3) : 1 + random.below(2);
+    blueprint.moves_accounts = has_moves;
+    topology.shards = has_threads || has_moves ? 2 + random.below(3) : 1 + random.below(2);
     if (has_threads) blueprint.shard_lag_max = random.spread(10us, 1ms);
     topology.exchanges = 1 + random.below(2);
     topology.keepers = random.chance(0.85) ? 3 : 4;
@@ -286,9 +290,17 @@ Result<> finish_under_a_clearer(Cluster& cluster, Traders& traders, Random& rand
         .and_then(judge);
 }
 
+Result<> open_cluster(Cluster& cluster, std::uint64_t seed) {
+    return cluster.wait_until_ready(recovery_time_max)
+        .and_then([&] {
+            if (!adds_a_shard(seed)) return Result<>{};
+            return add_the_shard(cluster, Random(seed * 7));
+        })
+        .and_then([&] { return chooses_venues(seed) ? open_venues(cluster) : Result<>{}; });
+}
+
 Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& outcome) {
-    if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
-    if (auto open = chooses_venues(seed) ? open_venues(cluster) : Result<>{}; !open) return open;
+    if (auto open = open_cluster(cluster, seed); !open) return open;
     Traders traders(cluster, cluster.settings().topology.shards);
     Faults faults(cluster);
     if (has_slow_links(seed)) faults.add_slow_links();
@@ -335,6 +347,10 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         .and_then(judge)
         .and_then([&] { return stream ? stream->check().map([](const auto&) {}) : Result<>{}; })
         .and_then([&] {
+            return moves_accounts(seed) ? require_moved_orders_to_be_found(cluster, Random(seed))
+                                        : Result<>{};
+        })
+        .and_then([&] {
             if (!chooses_venues(seed)) return Result<>{};
             return is_varied(seed) ? play_killed_venue(cluster, traders, later_faults(), random)
                                    : play_closing_orders(cluster, traders, later_faults(), random);
@@ -373,8 +389,7 @@ Result<> play_storage(Cluster& cluster, Random& random, Outcome& outcome) {
 
 Result<> play_adapters(Cluster& cluster, std::uint64_t seed, Random& random, Outcome& outcome) {
     constexpr Duration stormy_time = 5s;
-    if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
-    if (auto open = chooses_venues(seed) ? open_venues(cluster) : Result<>{}; !open) return open;
+    if (auto open = open_cluster(cluster, seed); !open) return open;
     Traders traders(cluster, cluster.settings().topology.shards);
     if (auto open = require_approvals(cluster, traders); !open) return open;
     Faults faults(cluster);
@@ -411,6 +426,7 @@ void count_events(Cluster& cluster, Outcome& outcome) {
     }
     outcome.reclaims = reclaimed.size();
     outcome.takeovers = terms - std::min<std::uint64_t>(terms, topology.shards);
+    outcome.moves = cluster.whereabouts().moves();
     outcome.length = cluster.world().now();
     outcome.fingerprint = cluster.world().fingerprint();
 }
@@ -421,7 +437,8 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
                            random);
     Blueprint blueprint =
         draw_blueprint(random, is_varied(seed), has_carry(seed), archivers_of(seed),
-                       has_shard_threads(seed), has_ticks(seed));
+                       has_shard_threads(seed), has_ticks(seed), moves_accounts(seed));
+    if (adds_a_shard(seed)) blueprint.settings.topology.added_shards = 1;
     if (chooses_venues(seed)) {
         blueprint.settings.topology.exchanges = 2 + random.below(2);
         blueprint.settings.topology.added_exchanges = random.below(2);

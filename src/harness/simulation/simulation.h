@@ -16,6 +16,7 @@ struct Outcome {
     std::uint64_t faults = 0;
     std::uint64_t reclaims = 0;
     std::uint64_t takeovers = 0;
+    std::uint64_t moves = 0;  // Of one account each.
     Duration length{};
     std::uint64_t fingerprint = 0;  // The same for every run of a seed.
 };
@@ -34,6 +35,11 @@ inline constexpr std::uint64_t first_adapter_seed = 5'000'000'000;
 inline constexpr std::uint64_t first_adapter_venue_seed = 6'000'000'000;
 // From here on, seeds are only about stored records. See storage.h.
 inline constexpr std::uint64_t first_storage_seed = 10'000'000'000;
+
+// In the last three tenths of each billion before those, accounts move between shards.
+constexpr bool moves_accounts(std::uint64_t seed) {
+    return seed < first_storage_seed && seed % 1'000'000'000 >= 700'000'000;
+}
 
 // `log`, if given, gets every fault, order, exchange event, log line and trace.
 Outcome simulate(std::uint64_t seed, std::FILE* log = nullptr);

@@ -143,9 +143,11 @@ Result<> StreamWatch::check_decisions(Counts& counts) {
 Result<> StreamWatch::check_fills(Counts& counts) {
     for (const auto& [time, exchange, event] : cluster_.exchange_events()) {
         if (event.kind != venue::EventKind::fill && event.kind != venue::EventKind::bust) continue;
-        const stream::Fill fill{.shard = cluster_.settings().topology.shard_of(event.account),
-                                .exchange = exchange,
-                                .event = {.id = event.fill_id}};
+        const auto other = static_cast<std::uint32_t>(event.fill_id >> fill_shard_shift);
+        const stream::Fill fill{
+            .shard = other != 0 ? other - 1 : cluster_.whereabouts().first_shard_of(event.account),
+            .exchange = exchange,
+            .event = {.id = event.fill_id % (1ULL << fill_shard_shift)}};
         const auto found = given_->fills.find(fill.name());
         if (found == given_->fills.end() || found->second.second != event.quantity)
             return failure("lacks the fill {}", fill.name());

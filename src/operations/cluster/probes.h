@@ -34,7 +34,9 @@ std::string trouble_with(const PriceView& prices);
 
 // Each takes one short look, and says what is still missing.
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes);
-Result<> check_opened(runtime::Client& client, const config::ClusterFile& file);
+// All shards, or the first so many.
+Result<> check_opened(runtime::Client& client, const config::ClusterFile& file,
+                      std::optional<std::uint32_t> shards = {});
 Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateways);
 // For those of `started` that are gateways, whose nodes are ready before their ports are open.
 Result<> check_taking_clients(const config::ClusterFile& file, const Children& started);

@@ -81,6 +81,13 @@ std::string pending_changes(const runtime::SetupView& setup, const runtime::Loop
     return runtime::differences(here, there);
 }
 
+std::uint32_t shards_in(const runtime::SetupView& setup, const config::ClusterFile& file) {
+    for (const auto& [name, value] : setup.terms) {
+        if (name == "[topology] shards") return parse_number<std::uint32_t>(value).value_or(0);
+    }
+    return file.settings.topology.shards;  // It has no use for the number.
+}
+
 std::vector<NodeId> possible_leaders(const config::ClusterFile& file, const Setups& ledgers,
                                      std::uint32_t shard) {
     std::vector<NodeId> nodes = file.replicas(shard);

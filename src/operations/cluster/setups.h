@@ -25,6 +25,8 @@ Setups ask_setups(runtime::Client& client, const std::vector<NodeId>& nodes);
 // `inspector` comes from. Empty if nothing would. See config::reported_terms().
 std::string pending_changes(const runtime::SetupView& setup, const runtime::LoopOptions& inspector,
                             const runtime::Terms& reported);
+// How many the node was started with.
+std::uint32_t shards_in(const runtime::SetupView& setup, const config::ClusterFile& file);
 // The shard's ledgers by the file, and any that has it by the count that it was started with.
 std::vector<NodeId> possible_leaders(const config::ClusterFile& file, const Setups& ledgers,
                                      std::uint32_t shard);

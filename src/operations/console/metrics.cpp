@@ -190,11 +190,10 @@ void add_budgets(Families& out, const Snapshot& snapshot) {
 
 // A sum that lacks a shard's part would pass for the whole, so it is left out.
 void add_sums(Families& out, const Snapshot& snapshot) {
-    const Topology placement{.shards = static_cast<std::uint32_t>(snapshot.shards.size())};
     const auto& accounts = snapshot.reference->accounts();
     std::set<std::string_view> partial;
     for (std::uint32_t id = 0; id < accounts.size(); ++id) {
-        if (snapshot.shards[placement.shard_of(AccountId{id})].view.opened == 0)
+        if (snapshot.shard_of(AccountId{id}).view.opened == 0)
             partial.insert(snapshot.reference->desk_of(AccountId{id}));
     }
     for (const auto& [name, desk] : snapshot.desks) {

@@ -88,12 +88,14 @@ void Monitor::look_at_shards(Snapshot& snapshot) {
         auto reply = session_.look({.shard = index, .with_accounts = 1, .with_marks = !has_prices},
                                    patience);
         if (!reply) continue;
+        session_.learn_moves(index, patience);
         shard = {reply->from, std::move(reply->message), session_.commands_lacking(index)};
         if (!std::exchange(has_prices, true)) snapshot.prices = {*session_.reference(), shard.view};
         snapshot.doubted.insert(shard.view.in_doubt.begin(), shard.view.in_doubt.end());
     }
     snapshot.shards.front().commands_lacking += session_.unfinished_kills().size();
     snapshot.reference = session_.reference();
+    snapshot.placement = session_.placement();
     snapshot.actions = actions_of(session_, 0);
 }
 

@@ -220,10 +220,15 @@ bool Snapshot::hears_every_shard() const {
     return std::ranges::all_of(shards, [](const Shard& shard) { return shard.leader.has_value(); });
 }
 
-bool Snapshot::is_unknown(AccountId account) const {
-    const Topology placement{.shards = static_cast<std::uint32_t>(shards.size())};
-    return !shards[placement.shard_of(account)].leader;
+const Shard& Snapshot::shard_of(AccountId account) const {
+    static const Shard unknown;
+    const std::uint32_t shard =
+        placement ? placement->shard_of(account)
+                  : Topology{.shards = static_cast<std::uint32_t>(shards.size())}.shard_of(account);
+    return shard < shards.size() ? shards[shard] : unknown;
 }
+
+bool Snapshot::is_unknown(AccountId account) const { return !shard_of(account).leader; }
 
 bool Snapshot::is_killed(std::uint32_t gateway) const {
     const ShardView* view = standing();

@@ -135,6 +135,7 @@ struct Snapshot {
     std::vector<NodeHealth> nodes;
     cluster::Links links;
     std::vector<Shard> shards;
+    std::optional<Placement> placement;  // Without it, no account has moved.
     std::map<std::uint32_t, std::optional<GatewayView>> gateways;  // Empty if it did not answer.
     ActionPage actions;
     Levels levels;
@@ -160,6 +161,7 @@ struct Snapshot {
     [[nodiscard]] const ShardView* standing() const;
     [[nodiscard]] OwnCredit credit_of(AccountId account) const;
     [[nodiscard]] bool hears_every_shard() const;
+    [[nodiscard]] const Shard& shard_of(AccountId account) const;
     [[nodiscard]] bool is_unknown(AccountId account) const;  // Its shard is silent.
     [[nodiscard]] bool is_killed(std::uint32_t gateway) const;
     // Every shard is open and some gateway is ready.

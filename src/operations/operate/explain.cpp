@@ -12,6 +12,7 @@
 #include "operate/past_controls.h"
 #include "operate/reassignments.h"
 #include "operate/table.h"
+#include "operate/trails.h"
 #include "operate/venue_names.h"
 #include "operate/words.h"
 #include "protocol/labels.h"
@@ -159,29 +160,35 @@ std::string describe_actions(const Session& session, const Record& answer) {
 }
 
 // The account's last run before the order. It looks ever further back, as most are recent.
-Result<std::string> describe_run(Session& session, journal::JournalId shard, const Record& answer) {
+Result<std::string> describe_run(Session& session, const Record& answer) {
     constexpr std::int64_t first_reach_ms = 2000;
     constexpr std::int64_t widening = 8;
     const std::int64_t order_ms = answer.wall_us / 1000;
+    const AccountId account = without_generation(answer.account);
+    std::int64_t latest_ns = 0;
     std::string text;
     for (std::int64_t reach_ms = first_reach_ms, from_ms = order_ms; text.empty() && from_ms > 0;
          reach_ms *= widening) {
         from_ms = std::max<std::int64_t>(0, order_ms - reach_ms);
         const auto on_run = [&](const records::RunCompleted& run) {
-            if (run.account != without_generation(answer.account) ||
+            if (run.account != account || run.snapshot_wall_ns < latest_ns ||
                 run.snapshot_wall_ns > answer.wall_us * 1000 ||
                 run.snapshot_wall_ns < from_ms * 1'000'000) {
                 return;
             }
+            latest_ns = run.snapshot_wall_ns;
             text = fmt::format("limit     {}, from the last run begun before it, at {}\n",
                                money_text(run.limit), time_text(run.snapshot_wall_ns));
         };
         const auto visit = [&](Bytes entry) {
             return for_each<records::RunCompleted>(entry, on_run);
         };
-        const auto read =
-            read_entries(session, shard, visit, {archive::about_runs(from_ms, order_ms)});
-        if (!read) return tl::unexpected(read.error());
+        for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+            if (!session.has_moved(account) && shard != session.shard_of(account)) continue;
+            const auto read = read_entries(session, journal::journal_of_shard(shard), visit,
+                                           {archive::about_runs(from_ms, order_ms)});
+            if (!read) return tl::unexpected(read.error());
+        }
     }
     return text;
 }
@@ -209,10 +216,10 @@ Result<std::string> describe_books(Session& session, const Record& answer,
                                    std::vector<Record>& reports) {
     const Topology& topology = session.file().settings.topology;
     lookup::Aftermath aftermath(answer.token.incarnation, topology.founding_exchanges());
-    const auto shard =
-        journal::journal_of_shard(topology.shard_of(without_generation(answer.account)));
-    auto run = describe_run(session, shard, answer);
+    auto run = describe_run(session, answer);
     if (!run || answer.reason != Reason::none) return run;
+    const auto trail = find_trail(session, answer.token.incarnation, answer.account);
+    if (!trail) return tl::unexpected(trail.error());
     std::string text = std::move(*run);
     const auto note_release = [&](const records::Dropped& dropped) {
         for (const DropEvent& event : dropped.events) {
@@ -232,9 +239,9 @@ Result<std::string> describe_books(Session& session, const Record& answer,
             [&] { return for_each<records::Dropped>(entry, note_release); });
     };
     const auto read =
-        read_entries(session, shard, visit,
-                     {archive::about_life(answer.token.incarnation),
-                      archive::about_token(answer.token), archive::about_retirements()});
+        read_trail(session, *trail, visit,
+                   {archive::about_life(answer.token.incarnation),
+                    archive::about_token(answer.token), archive::about_retirements()});
     if (!read) return tl::unexpected(read.error());
     Outcome outcome{.answer = {.token = answer.token}};
     aftermath.add_trading(outcome);

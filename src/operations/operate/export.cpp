@@ -231,13 +231,15 @@ Result<std::uint64_t> export_positions(Session& session, const config::Path& fil
     const Reference& reference = *session.reference();
     return write_export(
         session, file, {"account", "symbol", "quantity"}, [&](Table& table) -> Result<> {
+            if (auto known = session.learn_placement(ledger_patience); !known) return known;
+            const Placement placement = session.placement();
             for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
-                for (std::uint32_t id = shard; id < reference.accounts().size();) {
-                    std::vector<AccountId> batch;
-                    for (; id < reference.accounts().size() && batch.size() < accounts_per_query;
-                         id += session.shards()) {
-                        batch.push_back(AccountId{id});
-                    }
+                const auto ids = placement.accounts_on(shard, reference.accounts().size());
+                for (auto next = ids.begin(); next != ids.end();) {
+                    const auto first = std::exchange(
+                        next,
+                        next + std::min<std::ptrdiff_t>(ids.end() - next, accounts_per_query));
+                    std::vector<AccountId> batch(first, next);
                     const auto details = session.details(shard, std::move(batch), ledger_patience);
                     if (!details) return tl::unexpected(details.error());
                     for (const AccountDetail& detail : *details) {

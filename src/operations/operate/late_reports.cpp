@@ -10,6 +10,7 @@
 #include "operate/holders.h"
 #include "operate/journals.h"
 #include "operate/retirements.h"
+#include "operate/trails.h"
 #include "operate/unheard_ends.h"
 
 namespace headroom::operate {
@@ -264,7 +265,12 @@ private:
     Result<> add_reports(Incarnation incarnation, const Closings& closings) {
         const Index first = late_.entries.first;
         const bool closes_now = closing_now_.contains(incarnation);
-        UnheardEnds ends(session_.file().settings.topology, shard_, incarnation);
+        const bool may_differ = closes_now && has_moves_;
+        auto custody = may_differ ? read_custody(session_, incarnation, {shard_})
+                                  : lookup::Custody(incarnation);
+        if (!custody) return tl::unexpected(custody.error());
+        UnheardEnds ends(session_.file().settings.topology, shard_, incarnation,
+                         std::move(*custody));
         std::int64_t listed_at_us = 0;
         auto recorded =
             closes_now ? read_recorded(session_, folder_, incarnation, ends) : Recorded{};
@@ -304,6 +310,7 @@ private:
     journal::JournalId journal_;
     std::span<const journal::JournalInfo> journals_;  // The gateways'.
     LateReports late_;
+    const bool has_moves_ = !session_.learn_moves(shard_, 1s) || session_.placement().moves() != 0;
     bool has_loss_ = false;
     std::set<Incarnation> sealed_;
     std::map<std::pair<Incarnation, std::uint64_t>, std::pair<Index, DropEvent>> unsaved_;

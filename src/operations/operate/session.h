@@ -70,6 +70,7 @@ public:
     Result<> recall(AccountId account);
     // Brings reference() up to date, and recalls all of both.
     Result<> learn_every_name();
+    // For one account it goes on to whichever shard has that.
     Result<std::vector<AccountDetail>> details(std::uint32_t shard, std::vector<AccountId> accounts,
                                                Duration timeout);
     // Its full id, from shard 0, or else from the shard with the latest names that answers.
@@ -78,7 +79,13 @@ public:
     Result<InstrumentId> find_instrument(const std::string& symbol, Duration timeout);
     // Whether the shard has a command with this id.
     Result<bool> has_taken(std::uint64_t id, Duration timeout, std::uint32_t shard = 0);
-    [[nodiscard]] std::uint32_t deciding_shard(const Command& command) const;
+    // These three ask the shards that the account has been on, but don't wait long for any.
+    std::uint32_t shard_of(AccountId id);
+    bool has_moved(AccountId id) { return shard_of(id), placement_.row_of(id).moves != 0; }
+    std::uint32_t deciding_shard(const Command& command);
+    // Brings placement() up to date.
+    Result<> learn_placement(Duration timeout);
+    bool learn_moves(std::uint32_t shard, Duration timeout);
     // Fails if shard 0 would reject the command, but is only false if another has overtaken it.
     Result<bool> try_out(Command command, Duration timeout);
 
@@ -102,8 +109,8 @@ public:
 
     [[nodiscard]] const config::ClusterFile& file() const { return file_; }
     [[nodiscard]] std::uint32_t shards() const { return file_.settings.topology.shards; }
+    // As the shards have said so far.
     [[nodiscard]] const Placement& placement() const { return placement_; }
-    [[nodiscard]] std::uint32_t shard_of(AccountId id) const { return placement_.shard_of(id); }
     [[nodiscard]] Extent founding() const { return founding_; }
     // The latest look got no answer.
     [[nodiscard]] bool is_cut_off() const { return cut_off_; }
@@ -147,6 +154,9 @@ private:
     std::optional<CommandReply> try_to_send(const CommandRequest& request);
     std::optional<CommandReply> ask_about(std::uint32_t shard, const Command& command);
     Receipt see_through(CommandRequest request, Duration timeout, bool may_be_old);
+    Result<> check_id(const CommandRequest& request, Duration timeout);
+    void await_force(const CommandRequest& request, Receipt& receipt, Instant start,
+                     Duration timeout);
     bool copy(std::uint32_t shard, Command command);
     void copy_mistaken(std::uint32_t shard);
     void name_stopgaps(Command& revive);
@@ -158,6 +168,11 @@ private:
     std::shared_ptr<const Reference> reference_;
     Extent founding_;
     Controls controls_;
+    struct MovesHeard {
+        std::uint32_t count = 0;
+        Instant asked_at;
+    };
+    std::array<MovesHeard, shards_max> moves_heard_{};
     std::vector<History> lists_;  // These two are by shard.
     std::vector<Duration> patience_;
     Instant deadline_ = Instant::max();  // Of the command that is being submitted.

@@ -7,6 +7,7 @@
 #include "csv/reader.h"
 #include "operate/filed_approvals.h"
 #include "operate/journals.h"
+#include "operate/trails.h"
 #include "operate/unheard_ends.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
@@ -67,8 +68,9 @@ Result<> end_unsent_strays(Session& session, Incarnation writer, std::vector<Rec
         if (owner == writer) continue;
         if (record.kind == records::Kind::voided) voided.emplace(owner, record.token.serial);
         if (record.kind != records::Kind::approval || record.replaces != 0) continue;
-        const Topology& topology = session.file().settings.topology;
-        strays[{owner, topology.shard_of(without_generation(record.account))}].push_back(record);
+        const auto shard = shard_at_seal(session, owner, record.account);
+        if (!shard) return tl::unexpected(shard.error());
+        strays[{owner, *shard}].push_back(record);
     }
     const Instant deadline = runtime::now() + list_patience;
     for (const auto& [key, orders] : strays) {

@@ -26,8 +26,9 @@ UnheardEnds::Open* UnheardEnds::find(std::uint64_t serial) {
 
 void UnheardEnds::add(const Record& approval) {
     const std::uint64_t serial = approval.token.serial;
+    const AccountId account = without_generation(approval.account);
     if (approval.account == any_account ||
-        topology_.shard_of(without_generation(approval.account)) != shard_)
+        custody_.shard_at_seal(account, topology_.shard_of(account)) != shard_)
         return;
     if (approval.replaces == 0) {
         orders_[serial] = {.in_force = serial};

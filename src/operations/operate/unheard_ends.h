@@ -8,7 +8,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/exchange.h"
+#include "lookup/trail.h"
 #include "records/codec.h"
 
 namespace headroom::operate {
@@ -19,8 +19,12 @@ records::Record unheard_end(const Token& token, Quantity open, Price price, std:
 // For one incarnation's orders in one shard.
 class UnheardEnds {
 public:
-    UnheardEnds(const Topology& topology, std::uint32_t shard, Incarnation incarnation)
-        : topology_(topology), shard_(shard), incarnation_(incarnation) {}
+    UnheardEnds(const Topology& topology, std::uint32_t shard, Incarnation incarnation,
+                lookup::Custody custody)
+        : topology_(topology),
+          shard_(shard),
+          incarnation_(incarnation),
+          custody_(std::move(custody)) {}
 
     // First, all of the incarnation's own journal, in order.
     void on_record(const records::Record& record);
@@ -53,6 +57,7 @@ private:
     Topology topology_;
     std::uint32_t shard_;
     Incarnation incarnation_;
+    lookup::Custody custody_;
     std::map<std::uint64_t, Version> versions_;  // By serial.
     std::map<std::uint64_t, Open> orders_;       // By first serial.
     std::multimap<std::uint64_t, DropEvent>

@@ -57,25 +57,24 @@ Result<> pin_reference(ClusterFile& file, toml::table& pins) {
     return {};
 }
 
-Result<> pin_exchanges(const ClusterFile& file, toml::table& pins) {
-    const Topology& topology = file.settings.topology;
-    const std::uint32_t founding = pins["exchanges"].value_or(topology.founding_exchanges());
-    const std::uint32_t least = founding + pins["added_exchanges"].value_or(0U);
-    if (topology.exchanges < least) {
+// For a count that may grow, as long as the file says by how many.
+Result<> pin_growing(const ClusterFile& file, toml::table& pins, const std::string& key,
+                     std::uint32_t count, std::uint32_t added) {
+    const std::uint32_t founding = pins[key].value_or(count - added);
+    const std::uint32_t least = founding + pins["added_" + key].value_or(0U);
+    if (count < least) {
         return failure(
-            "{}: topology.exchanges is {}, but {} was founded with {} and has {}; it can only grow",
-            file.path.string(), topology.exchanges, file.data_folder.string(), founding, least);
+            "{}: topology.{} is {}, but {} was founded with {} and has {}; it can only grow",
+            file.path.string(), key, count, file.data_folder.string(), founding, least);
     }
-    if (founding != topology.founding_exchanges()) {
+    if (founding != count - added) {
         return failure(
-            "{}: topology.exchanges is {}, but {} was founded with {}; set "
-            "topology.added_exchanges = {}",
-            file.path.string(), topology.exchanges, file.data_folder.string(), founding,
-            topology.exchanges - founding);
+            "{}: topology.{} is {}, but {} was founded with {}; set topology.added_{} = {}",
+            file.path.string(), key, count, file.data_folder.string(), founding, key,
+            count - founding);
     }
-    pins.insert("exchanges", founding);
-    if (topology.added_exchanges != 0)
-        pins.insert_or_assign("added_exchanges", topology.added_exchanges);
+    pins.insert(key, founding);
+    if (added != 0) pins.insert_or_assign("added_" + key, added);
     return {};
 }
 
@@ -93,16 +92,20 @@ Result<> pin(ClusterFile& file, toml::table& pins) {
         pins.insert("copies", Topology{}.copies);  // Earlier releases had no choice.
     }
     pins.insert("version", pins_version);
-    for (const auto& [key, value] : {std::pair{"shards", topology.shards},
-                                     {"ledger_keepers", topology.ledger_keepers},
-                                     {"copies", topology.copies}}) {
+    for (const auto& [key, value] :
+         {std::pair{"ledger_keepers", topology.ledger_keepers}, {"copies", topology.copies}}) {
         if (const std::uint32_t pinned = pins[key].value_or(value); pinned != value) {
             return failure("{}: topology.{} is {}, but {} was founded with {} and can't change",
                            file.path.string(), key, value, data, pinned);
         }
         pins.insert(key, value);
     }
-    if (auto counted = pin_exchanges(file, pins); !counted) return counted;
+    auto counted =
+        pin_growing(file, pins, "shards", topology.shards, topology.added_shards).and_then([&] {
+            return pin_growing(file, pins, "exchanges", topology.exchanges,
+                               topology.added_exchanges);
+        });
+    if (!counted) return counted;
     if (const std::uint32_t most = pins["keepers"].value_or(0U); topology.keepers < most) {
         return failure("{}: topology.keepers is {}, but journals are kept on {}; it can only grow",
                        file.path.string(), topology.keepers, most);

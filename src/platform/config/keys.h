@@ -32,6 +32,7 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("topology", "exchanges", topology.exchanges);
     visit("topology", "added_exchanges", topology.added_exchanges);
     visit("topology", "shards", topology.shards);
+    visit("topology", "added_shards", topology.added_shards);
     visit("topology", "ledger_keepers", topology.ledger_keepers);
     visit("topology", "copies", topology.copies);
     visit("topology", "etcd_members", file.etcd_members);

@@ -46,6 +46,8 @@ void check_topology(Rules& rules, const ClusterFile& file) {
     rules.within("topology.added_exchanges", topology.added_exchanges, 0,
                  std::max(topology.exchanges, 1U) - 1);
     rules.within("topology.shards", topology.shards, 1, shards_max);
+    rules.within("topology.added_shards", topology.added_shards, 0,
+                 std::max(topology.shards, 1U) - 1);
     rules.within("topology.ledger_keepers", topology.ledger_keepers, 3, topology.keepers);
     rules.require(topology.copies == 3 || topology.copies == 5, {"topology.copies"},
                   "topology.copies must be 3 or 5");

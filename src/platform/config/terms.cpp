@@ -88,7 +88,7 @@ runtime::Terms tool_terms(const ClusterFile& file) {
             ways.at(raw(numbering_of(file)));
     }
     terms["cluster.shadow"] = text_of(file.settings.shadow);
-    terms.insert({{"shards", std::to_string(topology.shards)},
+    terms.insert({{"shards", std::to_string(topology.founding_shards())},
                   {"ledger_keepers", std::to_string(topology.ledger_keepers)},
                   {"copies", std::to_string(topology.copies)},
                   {"exchanges", std::to_string(topology.founding_exchanges())}});

@@ -127,19 +127,22 @@ private:
     void cut_traces(const Segment& from, Segment& to) const {
         // The shard of an account is in the setup, which another machine may hold. So before an
         // account's event, the last entry of every shard is written.
-        std::map<std::uint32_t, TraceRecord> unwritten;
+        std::vector<TraceRecord> unwritten;
         for (const TraceRecord& record : from.records<TraceRecord>()) {
             const Trace& trace = record.trace;
             if (trace.kind == TraceKind::entry_applied) {
-                unwritten[trace.subject] = record;
+                std::erase_if(unwritten, [&](const TraceRecord& each) {
+                    return each.trace.subject == trace.subject;
+                });
+                unwritten.push_back(record);
                 if (trace.values[0] % entry_sample != 0) continue;
-                unwritten.erase(trace.subject);
+                unwritten.pop_back();
             } else if (trace.kind == TraceKind::update_applied) {
                 if (trace.values[1] % entry_sample != 0) continue;
             } else if (is_about_account(trace) && !keeps(AccountId{trace.subject})) {
                 continue;
             } else if (is_about_account(trace) || trace.kind == TraceKind::leading) {
-                for (const auto& [shard, entry] : unwritten) to.append(entry);
+                for (const TraceRecord& entry : unwritten) to.append(entry);
                 unwritten.clear();
             }
             to.append(record);

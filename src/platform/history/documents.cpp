@@ -88,7 +88,7 @@ struct Books {
 }  // namespace stored
 
 // The audit reads these, so a change of their layout needs a migration here.
-static_assert(sizeof(Topology) == 40 && sizeof(Position) == 16);
+static_assert(sizeof(Topology) == 44 && sizeof(Position) == 16);
 
 template <class SetupType, class Visitor>
 void visit_named(SetupType& setup, Visitor&& visit) {
@@ -136,7 +136,7 @@ Result<Setup> decode_as(Bytes bytes, Release release) {
             Buffer whole = found->second;
             // These came later.
             if (whole.size() == offsetof(Topology, copies)) wire::put(whole, value.copies);
-            if (whole.size() < sizeof value) wire::put(whole, value.added_exchanges);
+            if (whole.size() < sizeof value) whole.resize(sizeof value);
             value = wire::decode<Value>(whole).value_or(value);
         } else {
             value = wire::decode<Value>(found->second).value_or(value);

@@ -197,6 +197,36 @@ void Credit::on_fill(AccountId account, InstrumentId instrument, VenueId venue, 
     end_fills(stream, stream.booked);
 }
 
+// The two streams' fills are no longer in the order of their booking, so each waits for all.
+void Credit::move_fills(AccountId account, std::uint32_t exchange, std::uint32_t giver,
+                        Total filled) {
+    moves_known_[giver] = UINT32_MAX;
+    Stream& from = streams_[exchange * board_.topology.shards + giver];
+    Stream& to = streams_[exchange * board_.topology.shards + board_.shard_of(account)];
+    from.heard += Total{} - filled;
+    from.booked += Total{} - filled;
+    to.heard += filled - Total{};
+    for (const Fill& fill : std::exchange(from.unbooked, {})) {
+        (fill.account == account ? to : from).unbooked.push_back(fill);
+        // It stands for fills of any account, from before there was a tree.
+        if (fill.account == any_account) to.unbooked.push_back(fill), ++streams_unknown_;
+    }
+    for (Stream* stream : {&from, &to}) {
+        for (Fill& fill : stream->unbooked) fill.through = stream->heard;
+    }
+}
+
+void Credit::on_moves_known(std::uint32_t shard, std::uint32_t moves) {
+    moves_known_[shard] = moves;
+    for (std::size_t each = shard; each < streams_.size(); each += board_.topology.shards)
+        take_told(streams_[each]);
+}
+
+void Credit::take_told(Stream& stream) {
+    if (stream.told != BookedTotal{} && stream.told.moves == moves_known_[stream.told.shard])
+        end_fills(stream, stream.booked = stream.told.total);
+}
+
 void Credit::end_fills(Stream& stream, Total booked) {
     auto& fills = stream.unbooked;
     for (; !fills.empty() && booked - fills.front().through >= Money{}; fills.pop_front()) {
@@ -206,8 +236,13 @@ void Credit::end_fills(Stream& stream, Total booked) {
 }
 
 void Credit::on_update(const CreditUpdate& update) {
-    for (std::size_t each = 0; each < std::min(update.booked.size(), streams_.size()); ++each)
-        end_fills(streams_[each], streams_[each].booked = update.booked[each]);
+    const Topology& topology = board_.topology;
+    for (const BookedTotal& each : update.booked) {
+        if (each.shard >= topology.shards || each.exchange >= topology.exchanges) continue;
+        Stream& stream = streams_[each.exchange * topology.shards + each.shard];
+        stream.told = each;
+        take_told(stream);
+    }
     purses_.on_update(update);
 }
 

@@ -56,6 +56,11 @@ public:
     void on_fill(AccountId account, InstrumentId instrument, VenueId venue, const Report& fill,
                  Money charge, bool closes, Place place = SerialMap::none);
 
+    // The account has moved, with so many fills, which both shards move in their totals too.
+    void move_fills(AccountId account, std::uint32_t exchange, std::uint32_t giver, Total filled);
+    // It has been told of all of the shard's first so many moves.
+    void on_moves_known(std::uint32_t shard, std::uint32_t moves);
+
     void on_update(const CreditUpdate& update);
     void on_retired(std::uint32_t exchanges);
     void settle();
@@ -89,6 +94,7 @@ private:
     struct Stream {
         Total heard;
         Total booked;  // It may be ahead.
+        BookedTotal told;
         std::deque<Fill> unbooked;
     };
 
@@ -99,9 +105,11 @@ private:
     Hold& hold_at(Place place);
     void take_new_path(Hold& hold, AccountId account);
     void end_fills(Stream& stream, Total booked);
+    void take_told(Stream& stream);
 
     Board& board_;
     CreditPurses purses_;
+    std::array<std::uint32_t, shards_max> moves_known_{};
     const CreditSlip* slip_ = nullptr;  // These three are of the record that was read last.
     Instant decided_;
     Price limit_;

@@ -34,7 +34,8 @@ void PositionTeller::tell(Instant now) {
     for (auto& [exchange, positions] : by_exchange) {
         const DropCursor& cursor = books.cursor(exchange);
         const Instant clock = office_.routes[exchange].clock;
-        if (clock == Instant::max() || !cursor.fills_ahead.empty()) continue;
+        const bool lacks_fills = !cursor.fills_ahead.empty() || books.moves().is_unpassed(exchange);
+        if (clock == Instant::max() || lacks_fills) continue;
         office_.tell_exchange(exchange, HeldPositions{office_.shard, clock, cursor.fills_through,
                                                       std::move(positions), edition_});
     }

@@ -114,7 +114,7 @@ void Books::apply(const records::Reported& record) {
 
 void Books::add_fills(AccountId id, Seat seat, std::uint64_t exchange, Money reported, Money booked,
                       Money risen) {
-    const bool is_in_order = cursor(exchange).fills_ahead.empty();
+    const bool is_in_order = cursor(exchange).fills_ahead.empty() && !moves_.is_unpassed(exchange);
     if (is_retired(exchange)) booked = reported;
     edit(id).add_fills(seat, static_cast<std::uint32_t>(exchange), is_in_order, reported, booked,
                        risen);

@@ -17,6 +17,7 @@
 #include "ledger/books/credit_book.h"
 #include "ledger/books/kept_terms.h"
 #include "ledger/books/locate_book.h"
+#include "ledger/books/move_book.h"
 #include "ledger/books/noted_figures.h"
 #include "ledger/books/rejections.h"
 #include "ledger/books/trader_book.h"
@@ -114,6 +115,9 @@ struct Standing {
     TradesByHand trades_by_hand;
 };
 
+struct PackedAccount;
+struct Parcel;
+
 class Books {
 public:
     Books(const Settings& settings, std::uint32_t shard, Reference founding);
@@ -184,6 +188,15 @@ public:
     void apply(const records::ClosesDoubted& record) {
         noted_figures_.doubted_closes = record.underlyings;
     }
+    void apply(const records::ArrivalExpected& record);
+    void apply(const records::ArrivalCalledOff& /*record*/) { moves_.arrival.clear(); }
+    void apply(const records::ReleaseRefused& record);
+    void apply(const records::EventsPassed& record);
+    void apply(const records::DepartureEnded& /*record*/) { moves_.departure.clear(); }
+    void apply(const records::MovesRestated& /*record*/) {}
+    // These two give the accounts new places.
+    void apply(const records::AccountsReleased& record);
+    void apply(const records::AccountsAdopted& record);
 
     // What the records applied since the last call have to tell a history, once they are saved.
     std::vector<Trace> take_traces() { return std::exchange(traces_, {}); }
@@ -202,6 +215,12 @@ public:
     [[nodiscard]] const AccountBook& account(AccountId id) const {
         return state_.accounts[place_of(id)];
     }
+    [[nodiscard]] const MoveBook& moves() const { return moves_; }
+    // It is only sure of the shard's own accounts.
+    [[nodiscard]] const Placement& placement() const { return placement_; }
+    // The account's row, if it has moved and is not here.
+    [[nodiscard]] std::vector<Placed> whereabouts(AccountId id) const;
+    [[nodiscard]] Parcel parcel_of(std::span<const AccountId> ids, std::uint32_t receiver) const;
     // The strictest of the account's own halt, its desk's and the firm's.
     [[nodiscard]] Halt halt_of(AccountId id) const;
     [[nodiscard]] Halt own_halt_of(AccountId id) const;  // As if the day were open.
@@ -302,6 +321,10 @@ public:
         return terms_.book.terms_of(reference_, id, instrument);
     }
     [[nodiscard]] const CommandLog& commands() const { return state_.commands; }
+    // Also if an account's former shard has carried it out.
+    [[nodiscard]] bool has_taken(const Command& command) const {
+        return state_.commands.has(command) || moves_.has(command);
+    }
     [[nodiscard]] std::uint64_t fills() const { return state_.fills; }
     [[nodiscard]] std::uint64_t runs() const { return state_.runs; }
 
@@ -351,6 +374,8 @@ private:
     void forget_old_figures(const Revision& revision);
     void await(const Revision& revision);
     void forget_splits_that_trade();
+    // `shard` is the one in whose drop copy it came.
+    void take_event(std::uint32_t exchange, std::uint32_t shard, DropEvent event, bool holds_fills);
     void book(std::uint32_t exchange, const DropEvent& event);
     void prefetch_for(std::span<const DropEvent> events) const;
     void book_trade(std::uint32_t exchange, const DropEvent& event);
@@ -370,6 +395,11 @@ private:
     void close_login(std::uint32_t exchange, Incarnation incarnation);
     void trace_limit(AccountId id, Duration cpu);
     void make_room_for_accounts();
+    void take_rows(std::span<const Placed> rows);
+    void replace_terms(std::span<const AccountId> ids, std::span<const TermsRow> rows);
+    void unpack(PackedAccount packed, std::span<const Incarnation> seats);
+    void on_switched(std::uint32_t exchange, const DropEvent& mark);
+    void end_moves_at(std::uint32_t exchange);
 
     std::uint32_t shard_;
     Placement placement_;
@@ -388,6 +418,7 @@ private:
     std::vector<Absentee> absentees_;
     Rejections rejections_;
     Watches watches_;
+    MoveBook moves_;
     // By retired instrument: its underlying's price when positions in it were settled.
     std::map<InstrumentId, Price> final_prices_;
     std::set<InstrumentId> just_split_;  // Stocks.

@@ -107,6 +107,7 @@ void Books::add_venue(std::uint32_t exchange, const std::string& name) {
     standing_.venues.add(exchange, name);
     if (exchange < exchanges()) return;
     state_.cursors.resize(exchange + 1);
+    if (moves_.count != 0) moves_.unswitched |= 1U << exchange;
     for (const auto& [incarnation, seat] : seats_) credit_.seat(seat, incarnation, exchanges());
 }
 
@@ -139,6 +140,7 @@ void Books::end_lots_at(std::uint32_t exchange, AccountId id) {
 // Nothing rests there any more, and nothing more will come from there.
 void Books::retire(std::uint32_t exchange) {
     standing_.retired_exchanges |= 1U << exchange;
+    end_moves_at(exchange);
     for (Absentee& each : absentees_) {
         std::erase_if(each.orders,
                       [&](const LeftOrder& order) { return order.exchange == exchange; });

@@ -112,33 +112,38 @@ void Books::apply(const records::Dropped& record) {
             close_login(record.exchange, event.token.incarnation);
             continue;
         }
-        // An earlier release's reversal has been counted as a trade.
-        if ((event.kind == DropKind::busted || event.kind == DropKind::superseded) &&
-            event.role() == FillRole::trade && can_book(event)) {
-            credit_.add_trade(place_of(event.account), Money{} - gross_value_of(event, reference_));
-        }
-        if (event.kind == DropKind::counted && can_book(event)) book_trade(record.exchange, event);
         if (event.kind == DropKind::executed)
             standing_.traders.count_at_exchange(event.token.incarnation, TraderKey{event.id});
-        if (only_tells(event.kind)) continue;
-        if (is_doubt(event.kind)) {
-            note_doubt(record.exchange, event, state_.held_fills, held_counts_);
-            continue;
-        }
+        if (event.kind == DropKind::switched) on_switched(record.exchange, event);
         if (event.kind == DropKind::fill && !cursor.note_fill(event.id)) continue;
-        if (event.kind != DropKind::unsaved && can_book(event)) {
-            book(record.exchange, event);
-            continue;
+        if (moves_.passes_on(event)) {
+            moves_.departure.front().events.push_back({record.exchange, record.events[index]});
+        } else {
+            take_event(record.exchange, shard_, event, record.holds_fills != 0);
         }
-        // Its gateway has reported it, and it must not count as on its way for ever.
-        if (event.is_left_to_operator() || is_for_former_holder(event))
-            end_transit(record.exchange, event);
-        if (record.holds_fills == 0 && event.kind == DropKind::fill) may_lack_old_fills_ = true;
-        if (record.holds_fills != 0 && can_hold(event)) {
-            HeldFill& held = state_.held_fills.emplace_back(HeldFill{record.exchange, event});
-            held.event.token = {};
-            ++held_counts_[event.account];
-        }
+    }
+}
+
+void Books::take_event(std::uint32_t exchange, std::uint32_t shard, DropEvent event,
+                       bool holds_fills) {
+    // An earlier release's reversal has been counted as a trade.
+    if ((event.kind == DropKind::busted || event.kind == DropKind::superseded) &&
+        event.role() == FillRole::trade && can_book(event)) {
+        credit_.add_trade(place_of(event.account), Money{} - gross_value_of(event, reference_));
+    }
+    if (event.kind == DropKind::counted && can_book(event)) book_trade(exchange, event);
+    if (only_tells(event.kind)) return;
+    if (is_doubt(event.kind)) return note_doubt(exchange, event, state_.held_fills, held_counts_);
+    if (event.kind == DropKind::fill && moves_.count != 0)
+        event.id = fill_id_in_history(event.id, shard, placement_.first_shard_of(event.account));
+    if (event.kind != DropKind::unsaved && can_book(event)) return book(exchange, event);
+    // Its gateway has reported it, and it must not count as on its way for ever.
+    if (event.is_left_to_operator() || is_for_former_holder(event)) end_transit(exchange, event);
+    if (!holds_fills && event.kind == DropKind::fill) may_lack_old_fills_ = true;
+    if (holds_fills && can_hold(event)) {
+        HeldFill& held = state_.held_fills.emplace_back(HeldFill{exchange, event});
+        held.event.token = {};
+        ++held_counts_[event.account];
     }
 }
 

@@ -31,6 +31,11 @@ void LocateBook::take(Bytes body, const std::function<bool(AccountId)>& owns) {
     std::ranges::inplace_merge(rows, rows.end() - std::ssize(added), {}, locate_key);
 }
 
+void LocateBook::add(std::span<const LocateRow> more) {
+    std::ranges::inplace_merge(rows, rows.insert(rows.end(), more.begin(), more.end()), {},
+                               locate_key);
+}
+
 void LocateBook::forget(InstrumentId instrument) {
     std::erase_if(rows, [&](const LocateRow& row) { return row.instrument == instrument; });
 }

@@ -12,6 +12,7 @@ struct LocateBook {
     std::vector<LocateRow> rows;  // By account and instrument, ascending.
 
     void take(Bytes body, const std::function<bool(AccountId)>& owns);
+    void add(std::span<const LocateRow> more);  // Ascending, and none is here yet.
     void forget(InstrumentId instrument);
     // Accounts go by their full ids. A sale with no locate counts only if it `needed` one.
     void on_sold(AccountId account, InstrumentId instrument, Quantity shares, bool needed);

@@ -104,13 +104,33 @@ void CreditHome::on_statement(Instant now, NodeId from, const CreditStatement& s
     if (poll.epoch != office_.epoch || poll.shard >= shards_.size()) return;
     follow_tree(now);
     Shard& shard = shards_[poll.shard];
+    const auto latest_of = [](const Shard& each) -> const CreditStatement& {
+        return each.next ? *each.next : each.statement;
+    };
     if (std::pair{statement.epoch, poll.number} <=
-        std::pair{shard.statement.epoch, shard.statement.poll.number}) {
+        std::pair{latest_of(shard).epoch, latest_of(shard).poll.number}) {
         return;
     }
-    shard.statement = statement;
+    shard.next = statement;
     on_leader(from, poll.shard, statement.epoch);
     leaders_[poll.shard].search_due = std::max(now, poll_due_) + search_interval;
+    // Otherwise some account would be in both of two statements, or in neither.
+    std::uint64_t balance = 0;
+    for (const Shard& each : shards_) balance += latest_of(each).move_balance;
+    if (balance != 0) return;
+    for (Shard& each : shards_) {
+        if (each.next) take_statement(now, each);
+    }
+}
+
+bool CreditHome::is_unused(const Shard& shard) const {
+    return shard.statement.moves == 0 &&
+           &shard - shards_.data() >= office_.settings.topology.founding_shards();
+}
+
+void CreditHome::take_statement(Instant now, Shard& shard) {
+    const CreditStatement& statement = shard.statement = *std::exchange(shard.next, std::nullopt);
+    const auto number = static_cast<std::uint16_t>(statement.poll.shard);
     if (statement.has_prices != 0) shard.priced_at = now;
 
     const std::uint32_t exchanges = office_.books.exchanges();
@@ -119,10 +139,10 @@ void CreditHome::on_statement(Instant now, NodeId from, const CreditStatement& s
         if (holder >= borrowers_.size()) continue;
         Borrower& borrower = borrowers_[holder];
         borrower.booked.resize(shards_.size() * exchanges);
-        for (std::uint32_t exchange = 0; exchange < exchanges && exchange < seat.booked.size();
+        for (std::uint16_t exchange = 0; exchange < exchanges && exchange < seat.booked.size();
              ++exchange) {
-            const Total booked = seat.booked[exchange];
-            Total& told = borrower.booked[exchange * shards_.size() + poll.shard];
+            const BookedTotal booked{seat.booked[exchange], statement.moves, exchange, number};
+            BookedTotal& told = borrower.booked[exchange * shards_.size() + number];
             if ((statement.gaps >> exchange & 1) == 0 && std::exchange(told, booked) != booked)
                 borrower.has_new_bookings = true;
         }
@@ -132,6 +152,7 @@ void CreditHome::on_statement(Instant now, NodeId from, const CreditStatement& s
 // Its logins are closed, so whatever seat it takes after this poll can have no orders.
 bool CreditHome::is_counted_everywhere(std::uint32_t holder) const {
     return std::ranges::all_of(shards_, [&](const Shard& shard) {
+        if (is_unused(shard)) return true;
         return shard.statement.poll.number >= borrowers_[holder].gone_by &&
                std::ranges::count(shard.statement.seats, book().holders[holder].incarnation,
                                   &CreditSeat::incarnation) == 0;
@@ -174,14 +195,16 @@ void CreditHome::follow_borrowers(Instant now) {
                 seat.reset();
         }
         if (std::exchange(borrower.seat, seat) != seat) make_all_due();
-        if (seat && std::exchange(borrower.has_new_bookings, false))
-            update_for(*seat).booked = borrower.booked;
+        if (seat && std::exchange(borrower.has_new_bookings, false)) {
+            std::erase(update_for(*seat).booked = borrower.booked, BookedTotal{});
+        }
     }
 }
 
 std::uint32_t CreditHome::edition_counted() const {
     std::uint64_t edition = edition_;
     for (const Shard& shard : shards_) {
+        if (is_unused(shard)) continue;
         edition = std::min<std::uint64_t>(edition, shard.statement.edition);
         for (const CreditSeat& seat : shard.statement.seats) {
             if (seat.joined_in >= edition) continue;
@@ -198,6 +221,7 @@ void CreditHome::follow_shards(Instant now) {
     bool can_prove = true;
     bool has_changed = false;
     for (Shard& shard : shards_) {
+        if (is_unused(shard)) continue;
         const bool is_stale = now - shard.priced_at > statement_age_max;
         has_changed = std::exchange(shard.is_stale, is_stale) != is_stale || has_changed;
         can_prove = can_prove && !is_stale && shard.statement.edition == edition_;

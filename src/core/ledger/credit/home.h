@@ -25,7 +25,8 @@ public:
 private:
     struct Shard {
         CreditStatement statement;
-        Instant priced_at;  // When it last had prices.
+        std::optional<CreditStatement> next;  // It waits for the other shard of a move.
+        Instant priced_at;                    // When it last had prices.
         bool is_stale = false;
     };
     struct Leader {
@@ -38,7 +39,7 @@ private:
         std::optional<Seat> seat;   // Only while it can be reached.
         // It was reclaimed here before the poll with this number.
         std::uint64_t gone_by = 0;
-        std::vector<Total> booked;
+        std::vector<BookedTotal> booked;  // By exchange and shard.
         bool has_new_bookings = false;
         bool claims_only_value = false;
     };
@@ -47,6 +48,9 @@ private:
     void follow_tree(Instant now);
     void on_leader(NodeId from, std::uint64_t shard, std::uint64_t epoch);
     void on_statement(Instant now, NodeId from, const CreditStatement& statement);
+    void take_statement(Instant now, Shard& shard);
+    // An added shard has no part until it has had an account.
+    [[nodiscard]] bool is_unused(const Shard& shard) const;
     [[nodiscard]] CreditView view() const;
     void make_due(CreditKey key);
     void make_all_due();

@@ -44,7 +44,9 @@ void Recovery::on_proven_dead(Incarnation incarnation) {
     }
 }
 
+// The giver of the accounts that are expected may still renew it, and must not lose its stakes.
 void Recovery::give_up(Seat seat, std::string_view why) {
+    if (office_.books.moves().expects_any()) return;
     const Incarnation incarnation = office_.books.holders()[seat].incarnation;
     office_.host.log(Severity::warning,
                      fmt::format("shard {} gives up incarnation {:016x} of gateway {}: {}",
@@ -117,6 +119,7 @@ void Recovery::advance(Instant now, const Holder& holder) {
         if (!open.sealer->done()) return;
         // With no entry, or one that can't be read, the exchanges list all that they know.
         const auto header = records::read_header(open.sealer->last_entry());
+        office_.restate_moves();
         office_.commit(records::Sealed{holder.incarnation, header ? header->last_serial : 0});
         open.sealer.reset();
     }
@@ -124,6 +127,8 @@ void Recovery::advance(Instant now, const Holder& holder) {
     open.asked_at = now;
     for (std::uint32_t exchange = 0; exchange < office_.books.exchanges(); ++exchange) {
         if ((holder.logins_closed >> exchange & 1) != 0) continue;
+        // Its list would lack the accounts that have arrived.
+        if (office_.books.moves().is_unswitched(exchange)) continue;
         const CloseLogin close{.shard = office_.shard,
                                .login = holder.incarnation,
                                .saved_serial = holder.saved_serial};

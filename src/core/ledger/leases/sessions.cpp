@@ -23,13 +23,18 @@ bool Sessions::is_dead(Incarnation incarnation) const {
                 : office_.books.was_reclaimed(incarnation);
 }
 
-void Sessions::invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session) {
+// A gateway that lacks more than the last move asks for the rest.
+void Sessions::invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session,
+                      std::optional<std::uint32_t> moves_known) {
+    const MoveBook& moves = office_.books.moves();
+    const std::uint32_t known = moves_known.value_or(std::max(moves.count, 1U) - 1);
     office_.send(to, Invitation{.shard = office_.shard,
                                 .incarnation = incarnation,
                                 .epoch = office_.epoch,
                                 .broken_session = broken_session,
                                 .began_at = began_at_,
-                                .dead = is_dead(incarnation)});
+                                .dead = is_dead(incarnation),
+                                .moves = moves.since(known)});
 }
 
 // After a cut a renewal takes a new session, which is several messages and a save. Only a renewal
@@ -46,11 +51,12 @@ void Sessions::on_probe(Instant now, NodeId from, const LeaderProbe& probe) {
     const auto seat = office_.books.seat_of(probe.incarnation);
     if (seat) note_contact(now, sessions_[*seat]);
     const bool broken = seat && !sessions_[*seat].open;
-    invite(from, probe.incarnation, broken ? sessions_[*seat].number : 0);
+    invite(from, probe.incarnation, broken ? sessions_[*seat].number : 0, probe.moves_known);
 }
 
 Seat Sessions::seat_for(Instant now, Incarnation incarnation) {
     if (const auto seat = office_.books.seat_of(incarnation)) return *seat;
+    office_.restate_moves();
     office_.commit(records::Joined{incarnation});
     const Seat seat = office_.books.seat_of(incarnation).value_or(0);
     sessions_.resize(office_.books.holders().size());

@@ -137,7 +137,8 @@ public:
 
 private:
     bool is_dead(Incarnation incarnation) const;
-    void invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session);
+    void invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session,
+                std::optional<std::uint32_t> moves_known = {});
     void note_contact(Instant now, Session& session) const;
     // After a cut, connections that have stalled must be made again.
     [[nodiscard]] Duration reconnection_time() const { return office_.settings.lease_term / 10; }

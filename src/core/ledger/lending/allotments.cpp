@@ -17,7 +17,9 @@ Allotments::Allotments(Office& office, const Sessions& sessions, Lender* lender)
                 ? &lender->till_of(office.shard)
                 : nullptr),
       spins_(till_ != nullptr && lender->spins) {
-    if (till_ != nullptr) till_->open(office.epoch);
+    if (till_ == nullptr) return;
+    till_->set_places(office.books.places());
+    till_->open(office.epoch);
 }
 
 Allotments::~Allotments() {

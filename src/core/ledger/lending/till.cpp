@@ -39,11 +39,21 @@ std::pair<float, std::uint16_t> scarcest(const ByScenario& lack, const model::Ro
 
 Till::Till(ShardPlaces places, std::size_t accounts_max)
     : places_(std::move(places)),
+      accounts_max_(accounts_max),
       cash_(places_.count_among(accounts_max) + 1),
       loans_(std::min(loans_unbooked_max, 256 * cash_.size())),
       drawer_places_(cash_.size()),
       scenario_loans_(std::min(scenario_loans_unbooked_max, 64 * cash_.size())),
       askers_(gateways_max) {}
+
+void Till::set_places(ShardPlaces places) {
+    const std::lock_guard lock(term_mutex_);
+    places_ = std::move(places);
+    const std::size_t size = places_.count_among(accounts_max_) + 1;
+    if (size <= cash_.size()) return;
+    cash_ = decltype(cash_)(size);
+    drawer_places_ = decltype(drawer_places_)(size);
+}
 
 void Till::open(std::uint64_t epoch) {
     const std::lock_guard lock(term_mutex_);

@@ -56,6 +56,7 @@ public:
     Till(ShardPlaces places, std::size_t accounts_max);
 
     // For the leader. The till is empty at the start and the end of a term.
+    void set_places(ShardPlaces places);  // While it is closed.
     void open(std::uint64_t epoch);
     void close() { open(0); }
     void put(AccountId account, Money amount);
@@ -102,6 +103,7 @@ private:
                           LoanReply& reply);
 
     ShardPlaces places_;
+    const std::size_t accounts_max_;
     std::mutex term_mutex_;  // The lender has it for each loan, and the leader only in passing.
     std::atomic<std::uint64_t> epoch_{0};
     std::vector<std::atomic<std::int64_t>> cash_;
