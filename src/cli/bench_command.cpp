@@ -192,6 +192,8 @@ void add_bench(Commands& commands) {
     command.add_option("--scratch", options.scratch, "Where the nodes keep their disks");
     command.add_option("--shards", options.shards, "Ledger shards")
         ->check(CLI::Range(1U, shards_max));
+    command.add_option("--added-shards", options.added_shards, "More shards, which begin empty")
+        ->check(CLI::Range(0U, shards_max - 1));
     command.add_option("--ledgers", options.ledgers, "Ledger nodes, which share out the shards")
         ->check(CLI::Range(3U, shards_max));
     command.add_option("--exchanges", options.exchanges, "Simulated exchanges")

@@ -108,6 +108,7 @@ enum class Count : std::uint8_t {
     overspend_in_doubt,
     unacknowledged_lost,
     unseen_by_client,
+    expired_on_sound_gateway,  // No fault had hit it for a lease term.
     runs_below_model,
     accounts_shocked,
     accounts_recomputed,

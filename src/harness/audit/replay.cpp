@@ -267,6 +267,8 @@ private:
             const Fit fit = room_.fit(use_, time_ns, swap);
             weigh(time_ns, order, swap, fit, flow);
             if (flow.denied_valid != 0) {
+                if (order.reason == Reason::lease_expired && is_sound(check, time_ns))
+                    findings_.add(Count::expired_on_sound_gateway);
                 ++findings_.causes[raw(causes_.find(time_ns, check, swap, room_))];
                 ++findings_.denials[{(time_ns - findings_.start_ns) / Denial::step_ns,
                                      evidence_.whereabouts.shard_at(account_, time_ns),
@@ -383,6 +385,14 @@ private:
             suspicions_.push_back({step_, by_run, !fit.truly, exposure_.holds_any_free()});
         }
         if (is_over) time_reaction(time_ns, check);
+    }
+
+    [[nodiscard]] bool is_sound(const Check& check, std::int64_t time_ns) const {
+        const std::uint32_t gateway = evidence_.clients[check.client].gateway();
+        return std::ranges::none_of(evidence_.outages, [&](const Outage& each) {
+            return each.hits(history::FaultTarget::gateway, gateway) &&
+                   each.overlaps(time_ns - evidence_.settings.lease_term.count(), time_ns);
+        });
     }
 
     // Both times are the gateway's own, so no alignment of clocks enters the lease's length.

@@ -194,6 +194,7 @@ void add_failovers(Json& report, const Findings& findings) {
               by_reason(denied_between(findings, shard, last_ns, last_ns + aftermath_ns))}});
     }
     report["failover_ms_max"] = optional(longest_ns, per_ms);
+    report["lease_expired_on_sound_gateways"] = findings.count(Count::expired_on_sound_gateway);
 }
 
 // The first two are the gateways' own counts. No violation rests on them.

@@ -67,8 +67,10 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
         if (options.shards == 0 &&
             (orders_per_s >= peak || prepared.reference.accounts().size() >= many_accounts))
             topology.shards = peak_shards;
-        topology.ledgers = std::min(3 * topology.shards, shards_max);
+        topology.ledgers = std::min(3 * (topology.shards + options.added_shards), shards_max);
     }
+    topology.shards += options.added_shards;
+    topology.added_shards += options.added_shards;
     topology.ledgers = options.ledgers != 0 ? options.ledgers : std::max(topology.ledgers, 3U);
     const auto needed =
         static_cast<std::uint32_t>(std::lround(orders_per_s / exchange_orders_per_s));

@@ -24,6 +24,7 @@ struct RunOptions {
     std::optional<Waiting> waiting;
     std::optional<AnswerWhen> answer_when;
     std::uint32_t shards = 0;
+    std::uint32_t added_shards = 0;
     std::uint32_t ledgers = 0;
     std::uint32_t exchanges = 0;
     double round_trip_ms = 0;
