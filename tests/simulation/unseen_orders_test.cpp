@@ -16,6 +16,7 @@ enum class Blindness : std::uint8_t {
     paused_under_new_leader,
     killed_with_leader,
     other_is_cut_off,
+    just_paused,  // It is late, and not yet silent.
 };
 
 class UnseenOrders : public Scenario {
@@ -61,7 +62,9 @@ protected:
         }
         if (how == Blindness::paused_under_new_leader || how == Blindness::killed_with_leader)
             apply(Fault::kill, leader, Fault::start);
-        world().run_for(how == Blindness::killed_with_leader ? 1ms : 150ms);
+        const bool is_sudden =
+            how == Blindness::killed_with_leader || how == Blindness::just_paused;
+        world().run_for(is_sudden ? 1ms : 150ms);
     }
     // Gateway 1 sends so many, from when the move must be known.
     Quantity lots_approved(int orders, const std::function<Order()>& next) {
@@ -94,7 +97,7 @@ class BlindToOrders : public UnseenOrders, public testing::WithParamInterface<Bl
 INSTANTIATE_TEST_SUITE_P(Each, BlindToOrders,
                          testing::Values(Blindness::paused, Blindness::paused_under_new_leader,
                                          Blindness::killed_with_leader,
-                                         Blindness::other_is_cut_off));
+                                         Blindness::other_is_cut_off, Blindness::just_paused));
 
 TEST_P(BlindToOrders, FarPutsLeaveNoRoomAfterAFall) {
     start();
@@ -193,6 +196,19 @@ TEST_P(BriefReturn, EndsNoBlindSpotThatTheWordRestsOn) {
     world().run_for(14ms);
     cut_off_the_other_gateway();
     EXPECT_EQ(shares_bought(), 0);  // The 500 that are bid for now lose 11,280.
+}
+
+TEST_F(UnseenOrders, AGatewayThatStaysLateAnswersForNoMoveThatItHasReported) {
+    start();
+    for (int each = 0; each < 10; ++each) ASSERT_TRUE(insist(0, order(writer, 50), 1s));
+    for (int turn = 0; turn < 1000; ++turn)
+        world().after(turn * 1ms, [=, this] { set(bravo, 40 + 0.001 * (turn % 2)); });
+    world().slow_down(gateway_node(0), 25ms);
+    world().run_for(100ms);
+    cluster().market().move({delta}, 0.85, 100ms);
+    world().run_for(300ms);
+    EXPECT_TRUE(insist(1, order(writer, 10), 300ms));
+    world().slow_down(gateway_node(0), {});
 }
 
 // The ledger grants what a short rally gives back to a holding, while gateway 1 hears no prices.

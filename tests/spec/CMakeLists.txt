@@ -3,7 +3,7 @@
 if(HEADROOM_SANITIZE)
     return()
 endif()
-foreach(model adapters ceiling keepers lanes leases lending moves names_ahead recovery
+foreach(model adapters ceiling keepers lanes late leases lending moves names_ahead recovery
         scenarios sessions statements takeover words)
     set(source ${PROJECT_SOURCE_DIR}/spec/${model}.pml)
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})

@@ -1,6 +1,7 @@
 #include "gateway/moments.h"
 
 #include "base/meter.h"
+#include "prices/order_stretch.h"
 #include "prices/protocol.h"
 
 namespace headroom::gateway {
@@ -118,10 +119,8 @@ void Moments::on_word(std::uint32_t shard, const Vouched& vouched) {
     }
 }
 
-// Bids and offers share what a gateway holds, so a fall and a rise add up.
 Stretch Moments::order_stretch(prices::Swing swing) const {
-    const auto [less, more] = std::minmax(swing.fall, swing.rise);
-    return Stretch(less + model::order_stretch(more, swing.volatility, leverage_));
+    return Stretch(prices::order_stretch(swing, leverage_));
 }
 
 void Moments::follow_orders(Instant now, Shard& shard, std::uint32_t edition) const {

@@ -540,7 +540,7 @@ void Budgets::follow_market(Instant now, Instant fills_booked_until) {
     limits_.begin_round(now, market_.swings(), price_turn_.is_behind());
     for (const AccountId id : covers_.work(now)) revalue(now, id);
     const Instant fills_known = std::min(fills_booked_until, awaited_fills_.booked_until(now));
-    lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));
+    lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known, market_.swings()));
     follow_hearing(now);
     find_overdue(now);
     if (marks_.are_fresh(now)) {

@@ -18,11 +18,20 @@ void Rhythm::on_time(Instant now) {
 
 // Gateways report whether or not they are read, and a look takes one whose report is unread for
 // late, which makes more work. So a leader that put anything ahead of reading would never catch up.
+// It gets as long as all else has just had, and then the beat goes on.
 bool Rhythm::reads(Instant now, const Load& load) {
-    if (!load.has_unread) return false;
-    if (!reading_since_) reading_since_ = now;
-    return load.is_new ? ++readings_ <= tuning::first_readings_max
-                       : now - *reading_since_ < tuning::reading_time_max;
+    if (!load.has_unread) {
+        read_at_ = now;
+        return false;
+    }
+    if (!reading_until_) {
+        reading_until_ =
+            now + std::clamp(now - read_at_, tuning::reading_time_min, tuning::reading_time_max);
+    }
+    const bool may_read =
+        load.is_new ? ++readings_ <= tuning::first_readings_max : now < *reading_until_;
+    if (may_read) read_at_ = now;
+    return may_read;
 }
 
 Rhythm::Round Rhythm::begin(Instant now, const Load& load) {
@@ -52,7 +61,7 @@ bool Rhythm::sends(Instant now, bool is_word_late) {
     if (is_word_late && now < sends_by_) return false;
     due_ = now + beat_;
     if (beat_ != Duration{}) beat_since_ = now;
-    reading_since_.reset();
+    reading_until_.reset();
     readings_ = 0;
     sends_by_.reset();
     has_levelled_ = false;

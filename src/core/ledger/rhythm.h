@@ -59,7 +59,8 @@ private:
 
     const Duration beat_;
     Instant due_;
-    std::optional<Instant> reading_since_;  // These three are for this beat.
+    Instant read_at_;
+    std::optional<Instant> reading_until_;  // These three are for this beat.
     int readings_ = 0;
     std::optional<Instant> sends_by_;
     bool has_levelled_ = false;   // Since the last,

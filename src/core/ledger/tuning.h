@@ -25,6 +25,7 @@ inline constexpr std::size_t drop_events_per_call = 384;
 // With more batches waiting, they are booked as they come, which holds the exchanges back.
 inline constexpr std::size_t drop_batches_waiting_max = 1024;
 // A beat waits so long for what is unread, and then its word for the reviews that it needs.
+inline constexpr Duration reading_time_min = 3ms;
 inline constexpr Duration reading_time_max = 15ms;
 inline constexpr Duration word_wait_max = 5ms;
 // A new leader reads more in a call, and in so many has all the first reports of a small shard.

@@ -26,6 +26,8 @@ void Lookout::resize(std::size_t accounts) {
 }
 
 void Lookout::on_blind_spots(BlindSpots::Change change) {
+    // The next looks read accounts as if prices had moved.
+    if (change.has_stretched) versions_read_.fill(marks_version_ = UINT64_MAX);
     if (!change.has_grown && !change.has_eased) return;
     for (std::size_t place = 0; place < blindnesses_.size(); ++place) {
         const Blindness& each = blindnesses_[place];

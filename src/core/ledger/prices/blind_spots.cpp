@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "ledger/tuning.h"
+#include "prices/order_stretch.h"
 
 namespace headroom::ledger {
 
@@ -197,6 +198,43 @@ void BlindSpots::settle(Instant now) {
     if (!settled_.covers(settled)) settled_ = settled;
 }
 
+// In a storm a busy gateway may stay late for a second, but each of its reports answers for the
+// moves before it. Infinite unless it is only late, and the feed can tell.
+double BlindSpots::stretch_since_report(Instant now, Seat seat, const prices::Swings& swings) const {
+    const Session& session = sessions_.all()[seat];
+    if (!marks_.are_fresh(now) || !swings.until.covers(marks_.place()) || is_silent(now, seat) ||
+        !is_marked_since_takeover(seat) || session.confirmed_version < contracts_version_)
+        return HUGE_VAL;
+    const prices::Swing swing = swings.since(session.marked, marks_.edition());
+    if (!std::isfinite(swing.fall + swing.rise + swing.volatility)) return HUGE_VAL;
+    return prices::order_stretch(swing, marks_.swings.leverage());
+}
+
+// True if any has grown.
+bool BlindSpots::measure_spots(Instant now, const prices::Swings& swings, bool are_ranges_new) {
+    bool has_stretched = false;
+    // Those that fell silent together are neighbours, and share their range.
+    const Spot* last = nullptr;
+    for (Spot& spot : gateways_) {
+        double stretch = stretch_since_report(now, spot.seat, swings);
+        const bool was_by_range = std::exchange(spot.is_by_range, stretch == HUGE_VAL);
+        if (spot.is_by_range) {
+            if (was_by_range && !are_ranges_new) continue;
+            const bool shares = last != nullptr && last->since == spot.since;
+            stretch = shares ? last->stretch : stretch_since(*spot.since, /*are_netted=*/true);
+            last = &spot;
+        }
+        has_stretched = std::exchange(spot.stretch, stretch) < stretch || has_stretched;
+        spot.peak = std::max(spot.peak, stretch);
+        has_eased_ = has_eased_ || stretch < spot.peak / 2;
+    }
+    if (exchanges_.since && are_ranges_new)
+        exchanges_.stretch = stretch_since(*exchanges_.since, /*are_netted=*/false);
+    stretch_max_ = exchanges_.stretch;
+    for (const Spot& spot : gateways_) stretch_max_ = std::max(stretch_max_, spot.stretch);
+    return has_stretched;
+}
+
 // Calm prices stay out of the journal, but not for a gateway that has just fallen silent.
 void BlindSpots::note_marks(Instant now) {
     const bool is_same = silent_ == office_.books.noted_marks().silent;
@@ -230,7 +268,8 @@ void BlindSpots::note_marks(Instant now) {
     volatility_notes_.note(range.volatility_changes, !is_same);
 }
 
-BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
+BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known,
+ const prices::Swings& swings) {
     const bool has_new_contracts = std::exchange(has_widened_, false);
     const bool has_widened = follow_hearing(now) || has_new_contracts;
     // Until it has had prices, all accounts are stopped, and the last leader's notes stand.
@@ -260,29 +299,17 @@ BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
         newer_at_ = now;
     }
 
-    if (moved || grew) {
-        // Those that fell silent together are neighbours, and share their range.
-        const Spot* last = nullptr;
-        for (Spot& spot : gateways_) {
-            const bool shares = last != nullptr && last->since == spot.since;
-            spot.stretch = shares ? last->stretch : stretch_since(*spot.since, /*are_netted=*/true);
-            last = &spot;
-        }
-        if (exchanges_.since)
-            exchanges_.stretch = stretch_since(*exchanges_.since, /*are_netted=*/false);
-    }
-
-    stretch_max_ = exchanges_.stretch;
-    for (const Spot& spot : gateways_) stretch_max_ = std::max(stretch_max_, spot.stretch);
+    const bool has_stretched = measure_spots(now, swings, /*are_ranges_new=*/moved || grew);
 
     // Gateways come back to a new leader one by one, and a review of many accounts is dear.
     has_eased_ = has_eased_ || shrank;
     if (!has_eased_ || (!gateways_.empty() && now - eased_at_ < office_.settings.price_grace)) {
-        return {grew, false};
+        return {.has_grown = grew, .has_stretched = has_stretched};
     }
     has_eased_ = false;
     eased_at_ = now;
-    return {grew, true};
+    for (Spot& spot : gateways_) spot.peak = spot.stretch;
+    return {.has_grown = grew, .has_eased = true, .has_stretched = has_stretched};
 }
 
 void BlindSpots::prefetch(const AccountBook& book, const Pool* pool) const {

@@ -18,6 +18,7 @@
 #include "ledger/allocation/allocation.h"
 #include "ledger/escrow/escrow.h"
 #include "ledger/prices/volatility_notes.h"
+#include "prices/digest.h"
 
 namespace headroom::ledger {
 
@@ -33,9 +34,10 @@ public:
     struct Change {
         bool has_grown = false;
         bool has_eased = false;
+        bool has_stretched = false;  // Perhaps by a price that came back before the leader saw it.
     };
     // The books have the fills from before `fills_known`.
-    Change on_tick(Instant now, Instant fills_known);
+    Change on_tick(Instant now, Instant fills_known, const prices::Swings& swings);
     // Up to here, every gateway has reported what prices did to its orders, or is allowed for.
     [[nodiscard]] FeedPlace settled() const { return settled_; }
 
@@ -71,6 +73,8 @@ private:
         Seat seat = 0;
         std::shared_ptr<Range> since;
         double stretch = 0;
+        double peak = 0;           // Since stopped accounts were last tried again.
+        bool is_by_range = false;  // Or else by the feed's swing since its gateway's last report.
     };
 
     void follow_prices(Instant now, bool moved);
@@ -83,6 +87,9 @@ private:
     bool follow_fills(Instant now, Instant fills_known);
     void settle(Instant now);
     [[nodiscard]] double stretch_since(const Range& range, bool are_netted) const;
+    [[nodiscard]] double stretch_since_report(Instant now, Seat seat,
+                                              const prices::Swings& swings) const;
+    bool measure_spots(Instant now, const prices::Swings& swings, bool are_ranges_new);
     void note_marks(Instant now);
 
     Office& office_;
