@@ -96,8 +96,8 @@ private:
 class BlindToOrders : public UnseenOrders, public testing::WithParamInterface<Blindness> {};
 INSTANTIATE_TEST_SUITE_P(Each, BlindToOrders,
                          testing::Values(Blindness::paused, Blindness::paused_under_new_leader,
-                                         Blindness::killed_with_leader,
-                                         Blindness::other_is_cut_off, Blindness::just_paused));
+                                         Blindness::killed_with_leader, Blindness::other_is_cut_off,
+                                         Blindness::just_paused));
 
 TEST_P(BlindToOrders, FarPutsLeaveNoRoomAfterAFall) {
     start();

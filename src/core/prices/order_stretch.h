@@ -6,7 +6,8 @@
 
 namespace headroom::prices {
 
-// As a part of their slopes. Bids and offers share what a gateway holds, so a fall and a rise add up.
+// As a part of their slopes. Bids and offers share what a gateway holds, so a fall and a rise add
+// up.
 inline double order_stretch(Swing swing, double leverage) {
     const auto [less, more] = std::minmax(swing.fall, swing.rise);
     return less + model::order_stretch(more, swing.volatility, leverage);

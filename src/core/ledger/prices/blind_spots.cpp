@@ -200,7 +200,8 @@ void BlindSpots::settle(Instant now) {
 
 // In a storm a busy gateway may stay late for a second, but each of its reports answers for the
 // moves before it. Infinite unless it is only late, and the feed can tell.
-double BlindSpots::stretch_since_report(Instant now, Seat seat, const prices::Swings& swings) const {
+double BlindSpots::stretch_since_report(Instant now, Seat seat,
+                                        const prices::Swings& swings) const {
     const Session& session = sessions_.all()[seat];
     if (!marks_.are_fresh(now) || !swings.until.covers(marks_.place()) || is_silent(now, seat) ||
         !is_marked_since_takeover(seat) || session.confirmed_version < contracts_version_)
@@ -269,7 +270,7 @@ void BlindSpots::note_marks(Instant now) {
 }
 
 BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known,
- const prices::Swings& swings) {
+                                       const prices::Swings& swings) {
     const bool has_new_contracts = std::exchange(has_widened_, false);
     const bool has_widened = follow_hearing(now) || has_new_contracts;
     // Until it has had prices, all accounts are stopped, and the last leader's notes stand.

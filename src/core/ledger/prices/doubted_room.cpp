@@ -117,13 +117,6 @@ double fear_of(double lots, const Quote& now, const QuoteDoubt& doubt) {
     return fear;
 }
 
-// The most that these options gain or lose in any cell, with no need to price them.
-double steepest_swing(double lots, const Contract& option, const QuoteDoubt& doubt) {
-    return Exposure::steepest(option, lots) * (doubt.price.span.high - doubt.price.span.low) +
-           Exposure::vega_of(option, lots) *
-               (doubt.volatility.span.high - doubt.volatility.span.low);
-}
-
 // So loose a bound is no deficit that orders could use.
 DoubtedRoom::Bounds flat_bounds(double by_jumps, double by_others) {
     DoubtedRoom::Bounds bounds;
@@ -202,6 +195,12 @@ QuoteDoubt QuoteDoubt::of(InstrumentId id, const Quote& now, const Doubts& doubt
     };
     return {doubt_of(now.contract.underlying, to_double(now.price)),
             now.contract.is_option() ? doubt_of(id, now.contract.volatility) : Doubt{}};
+}
+
+double steepest_swing(double lots, const Contract& contract, const QuoteDoubt& doubt) {
+    const auto width = [](const Doubt& each) { return double{each.span.high} - each.span.low; };
+    const double vega = contract.is_option() ? Exposure::vega_of(contract, lots) : 0;
+    return Exposure::steepest(contract, lots) * width(doubt.price) + vega * width(doubt.volatility);
 }
 
 Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks) {

@@ -44,6 +44,9 @@ struct QuoteDoubt {
     [[nodiscard]] Grade grade() const { return std::max(price.grade, volatility.grade); }
 };
 
+// The most that these lots gain or lose by it in any cell, with no need to price them.
+double steepest_swing(double lots, const Contract& contract, const QuoteDoubt& doubt);
+
 // The higher grade of an instrument's two figures.
 Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks);
 

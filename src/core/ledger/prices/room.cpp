@@ -70,14 +70,11 @@ bool Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
     const auto lots = static_cast<double>(signed_quantity(fill.side, fill.quantity));
     double feared = 0;
     if (marks.doubts.has_any(Grade::wide)) {
-        const Quote now = Quote::of(fill.instrument, contract, marks.ticks());
+        const Quote now =
+            Quote::of(fill.instrument, reference.contract(fill.instrument), marks.ticks());
         const auto doubt = QuoteDoubt::of(fill.instrument, now, marks.doubts, Grade::wide);
-        if (doubt.grade() != Grade::none) {
-            if (contract.is_option()) return false;
-            const FigureSpan span = doubt.price.span;
-            feared = Exposure::steepest(contract, lots) * (double{span.high} - span.low);
-            has_doubted_fills_ = true;
-        }
+        feared = steepest_swing(lots, contract, doubt);
+        has_doubted_fills_ = has_doubted_fills_ || doubt.grade() != Grade::none;
     }
     const double cost = lots * contract.multiplier * to_double(fill.price);
     model::Losses use;
