@@ -9,7 +9,7 @@ namespace {
 
 // An account's rows have doubled on their way, and are seldom all in use.
 constexpr std::size_t rows_per_order = 2;
-constexpr std::size_t doubted_per_turn = 8;  // So many are looked at, on average.
+constexpr std::size_t doubted_per_turn = 16;
 
 // A pending amend's larger charge is not kept here, so such an order only rises.
 Claim standing_claim(const OpenOrder& order) {
@@ -367,21 +367,27 @@ void Claims::count_pressed() {
     for (const AccountId account : due_) sweep(account);
 }
 
-// An order is marked again once its print is over, or has lasted.
+// An order is marked again once its print is over, or has lasted. A shock has tens of thousands in
+// doubt, so each turn looks at a few.
 void Claims::follow_doubts() {
-    for (const Place place : marker_.doubted()) {
-        if (!marker_.is_in_doubt(place, orders_[place])) to_mark_.push_back({place});
+    if (to_review_.empty()) to_review_.assign(marker_.doubted().begin(), marker_.doubted().end());
+    const auto some = std::span(to_review_).last(std::min(to_review_.size(), doubted_per_turn));
+    for (const Place place : some) prefetch_to_read(&orders_[place]);
+    for (const Place place : some) {
+        prefetch_to_read(&prices_.instrument(orders_[place].instrument));
+        prices_.spans().prefetch(index_of(orders_[place].instrument));
     }
-    std::ranges::sort(to_mark_, {}, &Marking::place);
+    for (const Place place : some) {
+        // It may have ended, and another have its place.
+        if (orders_[place].is_doubted && !marker_.is_in_doubt(place, orders_[place]))
+            to_mark_.push_back({place});
+    }
+    to_review_.resize(to_review_.size() - some.size());
     mark_chosen([&](Place place, bool pads) { mark_again(place, pads); });
 }
 
 void Claims::on_turn() {
-    const std::size_t doubted = marker_.doubted().size();
-    if (doubted != 0 && ++turns_ > doubted / doubted_per_turn) {
-        turns_ = 0;
-        follow_doubts();
-    }
+    if (!marker_.doubted().empty()) follow_doubts();
     remarks_left_ = std::min(remarks_left_ + tuning::remarks_per_turn, tuning::remarks_saved_max);
     prefetched_ = nullptr;
 }

@@ -120,9 +120,9 @@ private:
     std::vector<Marking> to_mark_;
     std::vector<std::uint32_t> chosen_;  // Rows of one account.
     std::deque<AccountId> to_remark_;
+    std::vector<Place> to_review_;  // They were in doubt.
     const Tally* prefetched_ = nullptr;
     std::ptrdiff_t remarks_left_ = 0;
-    std::uint32_t turns_ = 0;
     std::uint16_t moves_ = 0;
     std::uint32_t opened_ = 0;
 };
