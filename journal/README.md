@@ -128,6 +128,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [A gateway's cost, late answers, and one thread or two](gateway-cost.md)
 - [What an order costs the agent](cost-of-an-order.md)
 - [Giving the agents slack](agent-slack.md)
+- [What an agent waits for in memory](an-agents-misses.md)
 - [What a leader's time goes on](leader-cost.md)
 - [A beat for the leader, and what goes first](leader-turns.md)
 - [One node with a thread for each shard](many-shard-node.md)

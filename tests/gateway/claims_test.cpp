@@ -188,6 +188,7 @@ TEST(Rows, SumWhatTheirOrdersLackAndAtMostAHundredthMore) {
     Rows rows;
     std::map<SerialMap::Place, std::pair<std::uint32_t, double>> open;  // Each one's row and lack.
     const bool has_avx2 = model::has_avx2;
+    const bool has_avx512 = model::has_avx512;
     for (std::uint32_t step = 0; step < 4000; ++step) {
         if (open.empty() || dice.chance(step / 500 % 2 == 0 ? 0.7 : 0.3)) {
             const std::uint32_t slot = step % underlyings;
@@ -207,8 +208,10 @@ TEST(Rows, SumWhatTheirOrdersLackAndAtMostAHundredthMore) {
         double lack = 0;
         for (const auto& [place, each] : open) lack += each.second;
         model::has_avx2 = has_avx2 && step % 2 == 0;
+        model::has_avx512 = has_avx512 && step % 4 == 0;
         const double sum = rows.sum_at(prices.data()).lack;
         model::has_avx2 = has_avx2;
+        model::has_avx512 = has_avx512;
         ASSERT_GE(sum * (1 + Row::rounding), lack) << step;
         ASSERT_LE(sum, 1.01 * lack + 0.3 * static_cast<double>(open.size() < 10)) << step;
         std::set<SerialMap::Place> listed;

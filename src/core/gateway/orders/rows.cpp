@@ -2,10 +2,6 @@
 
 #include "gateway/tuning.h"
 
-#ifdef __x86_64__
-#include <immintrin.h>
-#endif
-
 namespace headroom::gateway {
 namespace {
 
@@ -14,7 +10,7 @@ using Words = std::uint32_t __attribute__((vector_size(32), may_alias));
 using Fours = float __attribute__((vector_size(16)));
 using Doubles = double __attribute__((vector_size(32)));
 
-// Eight rows, field by field. A compiler finds neither these shuffles nor the gather by itself.
+// Eight rows, field by field. A compiler does not find these shuffles by itself.
 struct Block {
     static constexpr Words lane_bits{1, 4, 16, 64, 2, 8, 32, 128};  // Of the row in each lane.
 
@@ -65,36 +61,15 @@ Fours add_halves(const Floats& all) {
 
 auto add_four(const auto& all) { return (all[0] + all[2]) + (all[1] + all[3]); }
 
-struct PlainGather {
-    void operator()(const float* table, const Words& slots, Floats& found) const {
-        for (int lane = 0; lane < 8; ++lane) found[lane] = table[slots[lane]];
-    }
-};
-
-#ifdef __x86_64__
-struct WideGather {
-    [[gnu::target("avx2")]] void operator()(const float* table, const Words& slots,
-                                            Floats& found) const {
-        found = _mm256_i32gather_ps(table, __m256i(slots), sizeof(float));
-    }
-};
-#endif
-
-[[gnu::noinline]] auto plainly(auto work) { return work(PlainGather()); }
-
-// Gives work(gather).
-auto with_gather(auto work) {
-#ifdef __x86_64__
-    const auto wide = [work] { return work(WideGather()); };
-    if (model::has_avx2) return model::on_avx2(wide);
-#endif
-    return plainly(work);
+// The instruction for it is no faster on AMD's processors, nor on Intel's that are patched.
+void gather(const float* table, const Words& slots, Floats& found) {
+    for (int lane = 0; lane < 8; ++lane) found[lane] = table[slots[lane]];
 }
 
 }  // namespace
 
 Rows::Sums Rows::sum_at(const float* prices) const {
-    return with_gather([this, prices](auto gather) {
+    return model::vectorised([this, prices] {
         Doubles sums{};
         Floats surplus{};
         for (const Row *next = rows_, *end = rows_ + end_; next < end; next += block) {
@@ -114,7 +89,7 @@ Rows::Sums Rows::sum_at(const float* prices) const {
 }
 
 Rows::Pads Rows::weigh_pads(const float* prices, const float* strides) const {
-    return with_gather([this, prices, strides](auto gather) {
+    return model::vectorised([this, prices, strides] {
         Floats borne = Floats{} + float{tuning::pad_strides_max};
         Words drifted{};
         for (const Row *next = rows_, *end = rows_ + end_; next < end; next += block) {
@@ -142,7 +117,7 @@ Rows::Pads Rows::weigh_pads(const float* prices, const float* strides) const {
 
 void Rows::choose(const float* prices, const float* strides, Bars bars,
                   std::vector<std::uint32_t>& chosen) const {
-    with_gather([&, this](auto gather) {
+    model::vectorised([&, this] {
         const auto takes_all = Words{} - bars.takes_all;
         for (std::uint32_t first = 0; first < end_; first += block) {
             Block rows(rows_ + first);
