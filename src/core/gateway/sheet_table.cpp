@@ -185,10 +185,16 @@ std::optional<double> SheetTable::loss(AccountId account, const MoveTable& moves
         if (!is_current || kept.loss == HUGE_VALF || (unshared && !kept.unshared)) return {};
         return kept.loss;
     }
+    const Summed::Key key{
+        std::bit_cast<std::uint64_t>(look), account, version, moves.turn.load(acquire),
+        moves.copies_begun.load(acquire),   unshared};
+    Summed& summed = summed_[raw(account) % summed_.size()];
+    if (summed.key == key) return summed.loss;
     const std::uint32_t of_run = std::min(line.of_run.load(acquire), count);
     const double loss = loss_of({line.rows.load(acquire), count}, of_run, moves, look, unshared,
                                 [](const auto& number) { return read_shared(number); });
     if (version % 2 != 0 || line.version.load(acquire) != version) return std::nullopt;
+    summed = {key, loss};
     return loss;
 }
 

@@ -32,7 +32,7 @@ public:
 
     // The most that the move since the look has cost the holdings. With `unshared`, it is also no
     // less than what any scenario has lost against any other. Empty if there is no sheet, or it is
-    // being replaced, or it is large and the agent has not kept that loss.
+    // being replaced, or it is large and the agent has not kept that loss. Only for the check.
     [[nodiscard]] std::optional<double> loss(AccountId account, const MoveTable& moves,
                                              MoveTable::Look look, bool unshared) const;
     // The most that the holdings lose for each unit that this underlying falls, or rises. Zero if
@@ -62,6 +62,22 @@ private:
         std::uint32_t capacity = 0;
     };
 
+    // Orders come in bursts of one account, and prices change only once in a turn.
+    struct Summed {
+        struct Key {
+            std::uint64_t look = 0;
+            AccountId account = any_account;
+            std::uint32_t version = 0;
+            std::uint32_t turn = 0;
+            std::uint32_t copies_begun = 0;
+            bool unshared = false;
+
+            friend bool operator==(const Key&, const Key&) = default;
+        };
+        Key key;
+        double loss = 0;
+    };
+
     void merge(const Sheet& change);
     // It keeps so many of the first rows, and has those of `rest` after them.
     void write(std::uint32_t kept, const Sheet& rest);
@@ -72,6 +88,7 @@ private:
     std::size_t slots_max_;
     // The check may still be reading rows that were left.
     Arena storage_;
+    alignas(64) mutable std::array<Summed, 16> summed_;  // The check's own.
 };
 
 }  // namespace headroom::gateway
