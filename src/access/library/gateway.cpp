@@ -106,6 +106,7 @@ struct Gateway::Parts {
                {.index = options.index,
                 .own_exchange_connection = options.own_exchange_connection,
                 .deliver_reports = options.deliver_reports,
+                .shares_timers = true,
                 .model = &model::model_of(file.risk_model),
                 .courier = datagrams.get()}),
           reference(core.reference()) {}

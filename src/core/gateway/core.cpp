@@ -5,6 +5,12 @@
 #include "journal/placement.h"
 
 namespace headroom::gateway {
+namespace {
+
+// With fewer, more agents would wait for each other. See journal/an-agents-misses.md.
+constexpr int steps_per_tick = 4;
+
+}  // namespace
 
 Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring, Clock clock,
            CoreOptions options)
@@ -24,6 +30,7 @@ Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring,
               .deliver_reports = options.deliver_reports,
               .first_unseen = ring.head()},
       life_(begin_life()),
+      grid_(options.shares_timers ? std::max(settings.gateway_tick() / steps_per_tick, 1ns) : 1ns),
       reports_(std::min<std::size_t>(ring.capacity(), 16384)),
       checker_(board_, ring, reports_, settings, std::move(clock), options.courier) {
     if (!options.own_exchange_connection) return;
@@ -134,6 +141,7 @@ Instant Core::on_tick(Instant now) {
     if (now >= flush_due_) {
         life_->flush(now);
         flush_due_ = now + around_.settings.gateway_tick();
+        flush_due_ -= flush_due_.time_since_epoch() % grid_;
     }
     auto& undelivered = around_.undelivered;
     while (!undelivered.empty() && reports_.push(undelivered.front())) undelivered.pop_front();

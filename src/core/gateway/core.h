@@ -14,6 +14,9 @@ struct CoreOptions {
     std::uint32_t index = 0;
     bool own_exchange_connection = false;
     bool deliver_reports = true;
+    // Its turns are due on a grid of the machine's clock, so that agents on one core share a
+    // timer's interrupt and seldom interrupt each other.
+    bool shares_timers = false;
     const model::Model* model = &model::stand_in;
     Courier* courier = nullptr;  // For the check thread to reach lenders by.
 };
@@ -57,6 +60,7 @@ private:
     Market market_;
     Surroundings around_;
     std::unique_ptr<Life> life_;
+    const Duration grid_;
     Instant flush_due_;
     bool is_awake_ = false;
     std::deque<Waiting> questions_;
