@@ -41,6 +41,15 @@ TEST_F(OwnGuard, ALossBeyondTheAllowanceAndWhatIsFreeStopsAtOnce) {
     EXPECT_EQ(reason_now(98.98), Reason::none);
 }
 
+// The swing keeps its peak and no new copy is due, so only the prices differ.
+TEST_F(OwnGuard, ASheetIsSummedAgainInEachTurn) {
+    desk.hold(1000, 1024);
+    ASSERT_EQ(reason_at(98), Reason::price_move);
+    ASSERT_EQ(reason_at(99.5, 100us), Reason::none);
+    EXPECT_EQ(reason_at(98.5, 100us), Reason::price_move);
+    EXPECT_EQ(reason_at(99.5, 100us), Reason::none);
+}
+
 TEST_F(OwnGuard, AGainStopsNothingHoweverLongTheShardIsSilent) {
     desk.hold(-1000, 0);
     EXPECT_EQ(reason_at(80, 4 * Desk::blind_max), Reason::none);
