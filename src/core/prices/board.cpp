@@ -52,12 +52,7 @@ void Board::apply(const Tick& tick) {
 void Board::apply(const ChangesView& changes) {
     const std::span<Price> prices = prices_;
     const std::span<Flags> all_flags = flags_;
-    // The count of changes depends on each old price, so the next loop meets their misses in turn.
-    changes.for_each_short([=](ShortTick each) {
-        const std::uint32_t index = index_of(each.whole().underlying);
-        if (index < prices.size()) prefetch_to_read(&prices[index]);
-    });
-    changes.for_each_short([=, this](ShortTick each) {
+    const auto take = [=, this](ShortTick each) {
         const Tick tick = each.whole();
         const std::uint32_t index = index_of(tick.underlying);
         if (index >= prices.size()) return;
@@ -65,7 +60,20 @@ void Board::apply(const ChangesView& changes) {
         if (((~flags.ticked | flags.reused | flags.remarked) & bit_of(index)) != 0) [[unlikely]]
             return apply(tick);
         note(index, std::exchange(prices[index], tick.price) != tick.price);
+    };
+    // The count of changes depends on each old price, so their misses would come in turn. And AMD's
+    // processors drop most of a long run of prefetches. So each tick waits here while its price
+    // comes.
+    std::array<ShortTick, 16> waiting;
+    std::size_t count = 0;
+    changes.for_each_short([&](ShortTick each) {
+        const std::uint32_t index = index_of(each.whole().underlying);
+        if (index < prices.size()) prefetch_to_read(&prices[index]);
+        const ShortTick due = std::exchange(waiting[count % waiting.size()], each);
+        if (count++ >= waiting.size()) take(due);
     });
+    for (std::size_t next = count - std::min(count, waiting.size()); next < count; ++next)
+        take(waiting[next % waiting.size()]);
     changes.for_each_other([this](const Tick& tick) { apply(tick); });
     changes.for_each_guess([&](const Guess& guess) {
         const std::uint32_t index = index_of(guess.underlying);
