@@ -1,6 +1,85 @@
-# Why an agent's instructions are slow
+# What an agent waits for in memory
+
+## The problem
+
+At `peak` the 60 agents took 6.6 to 6.9 of their nine cores on a quiet 32-core virtual machine (AMD Zen 5), and 7.4 to 7.9 on a Zen 4. With 6,000 orders a second they still took 4.0,
+though part of that is waking peers that have gone to sleep. The targets were 5 at `peak` and 6.5 on `day`.
 
 ## Questions for a 32-core machine
 
 1. At full size, where do the samples of agents and check threads fall, by function and by instruction?
-2. Sixty processes run the same code at sixty addresses. What does that cost in the branch predictor?
+2. Sixty processes run the same code at sixty addresses. What does that cost?
+3. What does each change below gain, and do agents gain by waking together, or by staying on one core?
+
+## Where the samples fell
+
+At `peak`, of 6.6 cores: 0.8 in the kernel, 0.9 on prefetch instructions, 0.3 on one load in the loop over ticks, and 0.3 in the bench's own meter of turns. The rest lay on 6,400 instructions in 184 pages of code.
+The machine has no counters, so the causes come from small programs. Seven processes took turns on a core, and after each sleep read 100 lines:
+
+| ns a line | Each after the last | Prefetched in a tight loop |
+| --- | --- | --- |
+| The same lines every time, scattered over 8 MB of small pages | 63 | 11 |
+| The same on huge pages | 37 | 6 |
+| The same within 64 KB | 14 | |
+| New lines every time, in 64 MB of huge pages | 273 | 26, or 11 with four to a page |
+
+- **A prefetch that misses the TLB holds up retirement.** One that stands alone among other work overlaps with a few hundred instructions, and then costs most of a page walk. The old second stage fetched four orders ahead in just that way.
+- **A prefetch that hits the TLB may be dropped.** Of 256 in a row, half were lost on Zen 5.
+
+## What was changed
+
+Builds were compared within one run at full size: each gateway ran one of them, by its number. Figures are what 60 such agents would take, on Zen 4, in single runs of seed 9201. Gateways' loads differ by 1 to 3%, so a smaller step proves nothing.
+
+| Each row adds to the last | `peak` | `day` |
+| --- | --- | --- |
+| Before | 7.93 | 7.90 |
+| The gateway's small objects lie together on huge pages. Page faults fell by half to two thirds. | 7.44 | 7.58 |
+| An account's purse, book and spare room are one record. Both stages of prefetching are for a whole batch. Scenario cells lie in a slab, not a deque. | 7.23 | 7.39 |
+| Ticks' prices are fetched first. The meter's rows lie together, which is a gain of the bench: about half of this step. | 6.92 | 6.74 |
+| *Another run, on a crowded host:* all of those | 6.10 | 7.22 |
+| Orders to mark again are chosen eight at a time. One walk with a table by slot serves leaps and doubts. | 5.92 | 7.02 |
+| A turn's objects are fetched before its messages, and tallies before grants and reports | 5.84 | 6.99 |
+
+| Measured by samples alone | Thousandths of a core |
+| --- | --- |
+| A sweep gathers prices with plain loads, and not with the instruction for it | 698 to 634 on `day` |
+| A pipe's outgoing lines are taken back as its input is read | 145 to 140: nothing. It was not kept. |
+
+Orders in doubt are looked at 16 to a turn. They used to be looked at all at once, tens of thousands in one turn of a shock. That was not timed apart.
+
+@GRID@
+
+## The check
+
+Check cores spend 85% of their time switching at `peak`, and about 45% in the worst half second of `shock`. There the guard's sum over an account's sheet was the product's largest part, at 0.5 cores.
+
+| Change | Before, in thousandths of a core |
+| --- | --- |
+| The sum is kept for the rest of the agent's turn, as orders come in bursts of one account | 513 in that half second |
+| A name's span has an address that needs no look-up, and an option's underlying is fetched one check ahead | 115 on `day` |
+| An answer that has waited for a loan is found without a search | 19 on `day` |
+
+@CHECK@
+
+## Tried, and not kept
+
+| Idea | Result |
+| --- | --- |
+| The same addresses in every process, by `setarch -R` | 6.91 and 6.57 cores became 6.32 and 6.04, and 4.0 became 3.1 with few orders. The likely cause is a branch predictor that the agents of a core can then share. The product could have some of it by linking at a fixed address, but would give up a defence for a gain that a gateway with its own machine never sees. |
+| [Loads in place of a batch's prefetches](../experiments/loads_for_prefetches.patch), as those are never dropped | 20 and 22% more CPU, in two runs of six gateways on one core. What follows a load waits for it, and the later work got no cheaper. |
+| Each agent on one core | 6.08 and 6.11 for 6.59 and 6.65, with no shorter waits. It is a plan of cores, and not a change of the product. |
+| Other slices, or more timer slack | No clear change in the 13 to 21 us that a bare sleep costs |
+
+| Not built | Why |
+| --- | --- |
+| Open orders in a ring by serial | It saves one miss of about twenty, and needs a second home for old orders. |
+| Refreshing the ladders only every 5 ms | A rung is whole only once the gateway has all ticks up to its time, so an old one could be too low. |
+
+## Wrong guesses
+
+- That the order path had to be rebuilt. Its prefetches were already there, and most of what they cost is page walks of the host, which no layout removes for a random account and a random name.
+- That prefetches were mostly being dropped. The small program showed that they can be, and the agent showed that it matters little.
+
+## What is left
+
+@LEFT@
