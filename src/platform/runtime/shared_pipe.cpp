@@ -106,7 +106,6 @@ bool SharedPipe::write(ByteQueue& output) {
         output.consume(count);
     }
     if (ours_.written.load() == staged_) return false;
-    last_written_ = std::min(staged_ - ours_.written.load(), bytes_ahead);
     ours_.written.store(staged_);
     return take_wish(theirs_.wants_bytes);
 }
@@ -124,8 +123,6 @@ void SharedPipe::prepare_to_read() const {
     const std::size_t count = bytes_between(taken_, theirs_.written.load());
     prefetch_to_write(&ours_);
     prefetch_start(theirs_.place_in(in_, taken_, count).front(), bytes_ahead);
-    if (theirs_.taken.load() == staged_)
-        prefetch_start<prefetch_to_write>(std::span(out_, last_written_), bytes_ahead);
 }
 
 SharedPipe::Bell SharedPipe::bell() const { return {&theirs_.written, taken_}; }

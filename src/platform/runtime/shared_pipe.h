@@ -39,7 +39,7 @@ public:
     [[nodiscard]] bool read(ByteQueue& input, std::size_t bytes_max = capacity);
 
     // Starts loading what read() needs. A miss takes 400 ns, so a node asks for all its pipes'
-    // first. Most peers are written to in the same turn, so it takes back those lines too.
+    // first.
     void prepare_to_read() const;
 
     [[nodiscard]] Bell bell() const;
@@ -63,7 +63,6 @@ private:
     std::uint8_t* in_;
     std::uint64_t staged_ = 0;  // What `written` is to become.
     std::uint64_t taken_ = 0;
-    std::size_t last_written_ = 0;
 };
 
 }  // namespace headroom::runtime
