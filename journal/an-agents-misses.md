@@ -43,11 +43,28 @@ Builds were compared within one run at full size: each gateway ran one of them, 
 | Measured by samples alone | Thousandths of a core |
 | --- | --- |
 | A sweep gathers prices with plain loads, and not with the instruction for it | 698 to 634 on `day` |
+| Each tick waits in a queue of 16 while its price comes, in place of a loop of prefetches | 181 to 129 at `peak`, and 196 to 146 on `shock` |
+| Fetching an order's lines once more, four orders ahead | 1,931 to 1,779 at `peak`, but 2,195 to 2,395 on `shock`, and untouched code differed by 4 to 5% in the same ways. It was not kept. |
 | A pipe's outgoing lines are taken back as its input is read | 145 to 140: nothing. It was not kept. |
 
 Orders in doubt are looked at 16 to a turn. They used to be looked at all at once, tens of thousands in one turn of a shock. That was not timed apart.
 
-@GRID@
+## Waking together
+
+A bare sleep costs 13 to 21 us here. Each agent had its own timer, whose interrupt leaves the virtual machine and often lands in another agent's turn. Turns now fall due on a grid of a quarter tick, rounded down, so none comes later than before.
+Seven bare sleepers on a core then took 9 and 12 us a turn, for 16 and 21. These are single runs at full size in turn, on Zen 4 hosts that stole up to 2.8 cores:
+
+| | Own timers | The grid | Rounded to the nearest |
+| --- | --- | --- | --- |
+| `peak`: agents' cores | 6.59; 6.65 | 6.00; 5.92 | 5.99; 5.70 |
+| Thousands of turns a second | 41; 44 | 44; 46 | 41; 38 |
+| Time in the queue for a core, in cores | 8.0; 5.7 | **10.4; 8.8** | 9.5; 12.2 |
+| `day` 9201 and 9205: thousands denied per million | 242; 209 | 163; 119 | 130; 130 |
+| Thousands late | 99; 27 | 48; **45** | 42; 64 |
+| `shock` 9203: denied; late | 37; 43 | 33; **44** | |
+
+The agents filled their cores in all runs of the last three rows, and the hosts differed too much to prove a gain there. Agents that wake together wait for each other, but the p99 between two looks at prices did not rise.
+Rounding to the nearest would stretch some intervals, for which the 5 ms bound has no room.
 
 ## The check
 
@@ -59,7 +76,7 @@ Check cores spend 85% of their time switching at `peak`, and about 45% in the wo
 | A name's span has an address that needs no look-up, and an option's underlying is fetched one check ahead | 115 on `day` |
 | An answer that has waited for a loan is found without a search | 19 on `day` |
 
-@CHECK@
+The first then took 141 in the same window of another run. The other two were not timed apart, and **no fall in late answers was shown.**
 
 ## Tried, and not kept
 
@@ -82,4 +99,13 @@ Check cores spend 85% of their time switching at `peak`, and about 45% in the wo
 
 ## What is left
 
-@LEFT@
+**Neither target is met.** On `day` the agents still take 7.3 to 7.8 cores. Time that is freed there goes to more turns and sweeps, and the risk runs keep 0.7 to 0.9 of the nine cores even while agents queue.
+
+| Before the grid, on Zen 4, in cores | `peak` | `day`, its worst half second |
+| --- | --- | --- |
+| The kernel | 0.75 | 0.5 |
+| Prefetches of the order path, which wait for page walks | 0.8 | 0.7 |
+| Ticks and copies of prices, sixty times over | 0.5 | 0.4 |
+| Sweeps, and choosing what to mark | 0.1 | 1.1 |
+
+No other function has 5%. A turn reads about 5,000 lines by a rough count, and seven agents' turns do not fit in a core's own cache.
