@@ -21,5 +21,17 @@ TEST_F(ExchangeTest, OrdersBeyondWhatOneAnswerListsAreSummed) {
     EXPECT_EQ(resting.back().quantity, 50);
 }
 
+TEST_F(ExchangeTest, AFloodOfQuestionsAboutALargeAccountTakesLittleOfItsTime) {
+    std::vector<OrderRequest> requests;
+    for (std::uint64_t serial = 1; serial <= 60'000; ++serial) requests.push_back(order(serial, 1));
+    request(std::move(requests));
+    for (std::uint64_t id = 1; id <= 100; ++id) tell(ledger, OrdersQuery{.id = id});
+    tell(ledger, OrdersQuery{.id = 101, .account = AccountId{1}});
+    tell(ledger, ClosingOrdersQuery{{.id = 102}});
+    ASSERT_THAT(answered_, testing::ElementsAre(1, 2));
+    run_for(1s);
+    EXPECT_THAT(answered_, testing::ElementsAre(1, 2, 102, 100, 101));
+}
+
 }  // namespace
 }  // namespace headroom::venue

@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "protocol/deficit.h"
 #include "protocol/exchange.h"
 #include "protocol/reminder.h"
 #include "protocol/stream.h"
@@ -116,6 +117,7 @@ protected:
     std::vector<std::pair<NodeId, DropBatch>> drop_batches_;
     Buffer tool_got_;  // The latest message.
     std::uint64_t requests_sent_ = 0;
+    std::vector<std::uint64_t> answered_;  // The ids of questions about orders.
     int rejected_frames_ = 0;
     int alerts_ = 0;
 
@@ -141,6 +143,8 @@ private:
     void send_frame(NodeId to, Frame frame) override {
         if (to.role == Role::tool) tool_got_.assign(frame.body.begin(), frame.body.end());
         dispatch<ExchangeView>(frame, [&](const ExchangeView& view) { view_ = view; });
+        dispatch<OrdersAnswer>(frame,
+                               [&](const auto& answer) { answered_.push_back(answer.query.id); });
         dispatch<ReportBatch>(frame, [&](const ReportBatch& batch) {
             report_batches_.push_back(batch);
             if (batch.login == login) receive(reports_, batch.first, batch.reports);

@@ -55,11 +55,12 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
         host_.send(from, ClockReading{query.shard, now});
     });
     host_.dispatch<OrdersQuery>(frame, [&](const OrdersQuery& query) {
-        host_.send(from, OrdersAnswer{query, orders().resting_of(now, query.account)});
+        questions_.add({from, query});
+        answer_questions(now);
     });
     host_.dispatch<ClosingOrdersQuery>(frame, [&](const ClosingOrdersQuery& asked) {
-        host_.send(from, OrdersAnswer{asked.query, orders().resting_of(now, asked.query.account,
-                                                                       /*only_reduce_only=*/true)});
+        questions_.add({from, asked.query, /*only_reduce_only=*/true});
+        answer_questions(now);
     });
     host_.dispatch<CountedTraders>(frame, [&](const CountedTraders& counted) {
         if (!std::ranges::is_sorted(counted.traders)) return host_.reject_frame();
@@ -100,8 +101,16 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     on_cancel(now, Instant::max(), frame);  // The books of earlier releases hold them undated.
 }
 
+void Counter::answer_questions(Instant now) {
+    while (const auto asked = questions_.take(now)) {
+        auto resting = orders().resting_of(now, asked->query.account, asked->only_reduce_only);
+        questions_.spend(now, resting.passed_over);
+        host_.send(asked->from, OrdersAnswer{asked->query, std::move(resting.orders)});
+    }
+}
+
 std::uint64_t Counter::orders_under(Instant now, KilledQuery query) {
-    if (query.account != any_account) return orders().resting_of(now, query.account).size();
+    if (query.account != any_account) return orders().resting_of(now, query.account).orders.size();
     std::uint64_t count = 0;
     for (std::uint32_t place = 0; place < logins_.size(); ++place) {
         if (gateway_of(logins_[place].id) == query.gateway) count += logins_[place].open_orders;
@@ -116,6 +125,7 @@ void Counter::flush(Instant now) {
     logins_.flush(now, host_);
     clearing_.flush(now);
     warn_of_lag(now);
+    answer_questions(now);
 }
 
 void Counter::warn_of_lag(Instant now) {
@@ -134,7 +144,7 @@ void Counter::warn_of_lag(Instant now) {
 }
 
 bool Counter::has_backlog() const {
-    return drop_backlog() > 0 || logins_.unconfirmed_reports() > 0;
+    return drop_backlog() > 0 || logins_.unconfirmed_reports() > 0 || questions_.any_waits();
 }
 
 Buffer Counter::encode(const Saved& saved) {

@@ -7,6 +7,7 @@
 #include "venue/booking_lag.h"
 #include "venue/exchange.h"
 #include "venue/orders.h"
+#include "venue/questions.h"
 
 namespace headroom::venue {
 
@@ -70,6 +71,7 @@ protected:
 
 private:
     [[nodiscard]] std::uint64_t drop_backlog() const;
+    void answer_questions(Instant now);
     std::uint64_t orders_under(Instant now, KilledQuery query);
     bool knows(std::uint32_t shard);
     void warn_of_lag(Instant now);
@@ -85,6 +87,7 @@ private:
 
     std::vector<BookingLag> lags_{settings_.topology.shards};
     Instant warned_at_;
+    Questions questions_;
 };
 
 }  // namespace headroom::venue

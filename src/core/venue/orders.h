@@ -52,9 +52,13 @@ public:
     void trim_reduce_only(Instant now, Instant decided, const Closable& limit);
     void cancel_login(Instant now, Instant decided, const Login& login, CancelCause cause);
     void cancel_trader(Instant now, Instant decided, TraderKey trader);
+    struct Resting {
+        std::vector<RestingOrder> orders;
+        std::size_t passed_over = 0;  // Those too that are not listed.
+    };
     // These two are in orders_deficit.cpp.
-    [[nodiscard]] std::vector<RestingOrder> resting_of(Instant now, AccountId account,
-                                                       bool only_reduce_only = false) const;
+    [[nodiscard]] Resting resting_of(Instant now, AccountId account,
+                                     bool only_reduce_only = false) const;
     void cancel_for_deficit(Instant now, const Token& token);
     void on_shard_heard(Instant now, std::uint32_t shard) { positions_.on_shard_heard(now, shard); }
     void on_positions(Instant now, const HeldPositions& told) { positions_.on_told(now, told); }

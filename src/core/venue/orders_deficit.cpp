@@ -36,12 +36,13 @@ private:
 
 }  // namespace
 
-std::vector<RestingOrder> Orders::resting_of(Instant now, AccountId account,
-                                             bool only_reduce_only) const {
+Orders::Resting Orders::resting_of(Instant now, AccountId account, bool only_reduce_only) const {
     if (raw(account) >= book_.accounts()) return {};
     Listed listed;
+    std::size_t passed_over = 0;
     for (Slot slot = book_.newest(account); slot != no_slot; slot = book_.older(slot)) {
         const OpenOrder& order = book_[slot];
+        ++passed_over;
         if (order.open_quantity() <= 0 || (only_reduce_only && order.reduce_only == 0)) continue;
         const Handling handling = handling_of(slot);
         listed.add({.token = {logins_[order.login].id, order.serial, order.unit_charge},
@@ -56,7 +57,7 @@ std::vector<RestingOrder> Orders::resting_of(Instant now, AccountId account,
                     .legs_before = handling.legs_before,
                     .legs_after = handling.legs_after});
     }
-    return std::move(listed.orders);
+    return {std::move(listed.orders), passed_over};
 }
 
 void Orders::cancel_for_deficit(Instant now, const Token& token) {
