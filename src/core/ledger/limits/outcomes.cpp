@@ -39,7 +39,6 @@ bool add_prices(const Reference& reference, const model::Portfolio& portfolio,
                 records::RunCompleted& run) {
     using records::RunPrice;
     for (const model::Holding& holding : portfolio.holdings) {
-        if (holding.quantity == 0) continue;  // The model was only asked about it.
         run.prices.push_back({holding.contract.underlying, 0, holding.underlying_price});
         const double volatility = holding.contract.volatility;
         if (holding.contract.is_option() &&

@@ -505,7 +505,7 @@ bool Runs::take_result(Instant now, AccountId id, const Job& job, const RunReply
         outcome->source = source();
         model::add_members(reply.unheld, office_.books.reference(), *outcome);
     }
-    const auto portfolio = wire::decode<model::Portfolio>(job.request.portfolio);
+    auto portfolio = wire::decode<model::Portfolio>(job.request.portfolio);
     const Result<> valid =
         outcome && portfolio ? check_outcome(*outcome)
                              : failure("{}", reply.error.empty() ? "it is malformed" : reply.error);
@@ -524,6 +524,8 @@ bool Runs::take_result(Instant now, AccountId id, const Job& job, const RunReply
         cpu = std::clamp<Duration>(reply.cpu, 1ns, 1h);
         office_.host.trace(make_trace(TraceKind::run_computed, id, job.run, outcome->limit.micros));
     }
+    // The model was only asked about these.
+    std::erase_if(portfolio->holdings, [](const auto& each) { return each.quantity == 0; });
     complete(now, *portfolio,
              {.account = id,
               .run = job.run,
