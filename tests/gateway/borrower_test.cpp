@@ -161,6 +161,12 @@ TEST_F(LateLender, AStallDoesNotMakeAPromptOneLateButASlowLinkDoes) {
     EXPECT_TRUE(is_late());
 }
 
+TEST_F(LateLender, AFloodJustAfterItsFirstReplyDoesNotMakeItLate) {
+    asks_in(step, {}, true);
+    asks_in(40ms, 1ms, true);
+    EXPECT_FALSE(is_late());
+}
+
 TEST(Promptness, ALenderThatIsBehindGetsFewAsksUntilItAnswers) {
     constexpr Duration wait = 40us;
     Promptness lender;

@@ -33,10 +33,18 @@ TEST(LevellingQueue, ADryAccountPassesTheBusyOnesAndIsLevelledOnce) {
     LevellingQueue queue;
     queue.add(queue_now - 60ms, 0, /*is_busy=*/true);
     queue.add(queue_now - 1ms, 1, /*is_busy=*/true);
-    queue.add_needy(queue_now, 1);
+    queue.add_needy(queue_now, 1, 1000);
     EXPECT_EQ(queue.take(queue_now, queue_now), 1U);
     EXPECT_EQ(queue.take(queue_now, queue_now), 0U);
     EXPECT_EQ(queue.take(queue_now, queue_now), std::nullopt);
+}
+
+TEST(LevellingQueue, TheBusiestDryAccountComesFirstUnlessAnotherHasWaitedLong) {
+    LevellingQueue queue;
+    queue.add_needy(queue_now - 900ms, 0, 500);
+    queue.add_needy(queue_now - 50ms, 1, 500);
+    queue.add_needy(queue_now, 2, 50'000);
+    for (const std::size_t place : {0, 2, 1}) EXPECT_EQ(queue.take(queue_now, queue_now), place);
 }
 
 TEST(LevellingQueue, DryAccountsDoNotStarveTheOthers) {
@@ -44,7 +52,7 @@ TEST(LevellingQueue, DryAccountsDoNotStarveTheOthers) {
     queue.add(queue_now, 0, /*is_busy=*/false);
     bool has_turn = false;
     for (int turn = 0; turn < 4; ++turn) {
-        queue.add_needy(queue_now, 1);
+        queue.add_needy(queue_now, 1, 1000);
         has_turn = queue.take(queue_now, queue_now) == 0U || has_turn;
     }
     EXPECT_TRUE(has_turn);

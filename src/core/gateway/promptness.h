@@ -30,6 +30,7 @@ public:
         timed_ = 0;
         if (now - timed_from_ > wait) return;
         is_behind_ = false;
+        trusted_until_ = now + trust_time;
         if (++balance_ > 0) step(1);
     }
     // All replies that had come by `now` have been taken in.
@@ -38,7 +39,7 @@ public:
         timed_ = 0;
         is_behind_ = true;
         --balance_;
-        if (score_ > 0 && now < doubt_due_) return;
+        if ((score_ > 0 || now < trusted_until_) && now < doubt_due_) return;
         doubt_due_ = now + doubt_interval;
         step(-1);
     }
@@ -52,10 +53,12 @@ public:
 
 private:
     // A prompt reply counts one up, and a late one down. At the bottom the lender is late, and at
-    // zero all is well again. Above zero, the late ones of each interval count as one.
+    // zero all is well again. Above zero, and for a time after a prompt one, the late ones of each
+    // interval count as one.
     static constexpr int score_max = 16;
     static constexpr int score_min = -6;
     static constexpr Duration doubt_interval = 10ms;
+    static constexpr Duration trust_time = 100ms;
     static constexpr int behind_asks_max = 4;
     static constexpr Duration patience = 1ms;  // Then they may all have been lost.
 
@@ -70,6 +73,7 @@ private:
     Instant timed_from_;
     Instant sent_at_;
     Instant doubt_due_;
+    Instant trusted_until_;
     int score_ = 0;
     int balance_ = 0;  // Of the replies since the score last changed.
     int under_way_ = 0;

@@ -300,19 +300,21 @@ void Budgets::on_booked(Instant now, const DropEvent& event) {
 }
 
 // Only a levelling learns that an account has become busy.
-static bool is_busy(const AccountState& state) {
-    const Pace pace = state.safety.fit.pace;
-    return pace == Pace::busy ||
-           (pace == Pace::slow && state.allocation.unlearned.orders > woken_by_orders);
-}
-
 void Budgets::level_by(Instant due, std::size_t place) {
-    agenda_.add(due, place, is_busy(states_[place]));
+    const auto& [safety, allocation] = states_[place];
+    const bool has_woken =
+        safety.fit.pace == Pace::slow && allocation.unlearned.orders > woken_by_orders;
+    agenda_.add(due, place, safety.fit.pace == Pace::busy || has_woken);
 }
 
 void Budgets::hasten(Instant now, AccountId id) {
-    if (!is_busy(state(id)) || !state(id).safety.fit.is_open) return touch(now, id);
-    agenda_.add_needy(now, office_.books.place_of(id));
+    const auto& [safety, allocation] = state(id);
+    touch(now, id);
+    if (!leveller_.are_loans_quick() || safety.fit.pace == Pace::one_of_few || !safety.fit.is_open)
+        return;
+    const double orders_per_s =
+        std::max(allocation.flow.orders_per_s, allocation.unlearned.orders / unlearned_for_s);
+    agenda_.add_needy(now, office_.books.place_of(id), orders_per_s);
 }
 
 void Budgets::touch(Instant now, AccountId id) {
@@ -422,6 +424,7 @@ bool Budgets::review_for_prices(Instant now, std::uint32_t place) {
     const auto& [safety, allocation] = states_[place];
     const Fit before = safety.fit;
     review(now, id, Limits::Occasion::look);
+    leveller_.refill(id, safety.fit, edit(id).allocation);
     finish_review(now, id);
     const Fit& fit = safety.fit;
     const bool holds_too_much =

@@ -39,6 +39,7 @@ struct Pot {
     Loans loans = Loans::far;
     bool is_fragile = false;  // A shock would have all of it recalled.
     bool is_busy = false;     // Among many accounts.
+    bool is_one_of_many = false;
 };
 
 struct RunCandidate {

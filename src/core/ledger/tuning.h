@@ -69,6 +69,8 @@ inline constexpr double wait_s_max = 0.25;
 inline constexpr double casual_wait_s_max = 0.05;
 // With so many orders since its last levelling, a slow account has its next among the busy ones.
 inline constexpr double woken_by_orders = 32;
+// Those orders are taken to have come in this time.
+inline constexpr double unlearned_for_s = 0.1;
 // While the word is late, a slow account that is stopped is tried so often, and not at each look.
 inline constexpr Duration reopening_wait = 50ms;
 

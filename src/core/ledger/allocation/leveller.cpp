@@ -26,6 +26,9 @@ constexpr double pad_part_max = 0.3;
 // A gateway may keep two. With quick loans that would empty the till, so there they come to this
 // part of what is handed out.
 constexpr double pads_lent_part = 0.08;
+// Below this rate, a gateway may keep its last loan, up to this part of what the till has left.
+constexpr double keeping_orders_per_s = 50;
+constexpr double kept_till_part = 0.5;
 // A till that runs dry has met a surge of this part of what was handed out, at least.
 constexpr double dry_surge_part = 1.0 / 3;
 
@@ -303,12 +306,23 @@ void Leveller::on_shortage(Instant now, Seat seat, const Shortage& shortage,
     allocation.flow.large = std::max(allocation.flow.large, allocation.unlearned.largest);
 }
 
+// A quiet account's next order is likely to come to the same gateway, and a busy leader may not
+// level it by then. The loan's repayment carries the new mark.
+void Leveller::let_keep(SeatState& seated, Money loan, const Allocation& allocation) const {
+    if (roster_.loans != Loans::quick || allocation.habit == Habit::casual || seated.free_max < 0 ||
+        allocation.flow.orders_per_s >= keeping_orders_per_s)
+        return;
+    const double kept = std::min(to_double(loan), kept_till_part * to_double(allocation.allotted));
+    seated.free_max = std::max(seated.free_max, static_cast<float>(kept));
+}
+
 // The gateway reports what it has used of the loan, as it does of any grant.
 bool Leveller::on_loan(const Loan& loan, Allocation& allocation) {
     const std::optional<Seat> seat = allotments_.book(loan, allocation);
     if (!seat || !allocation.seats.has(*seat)) return false;
     allocation.free += loan.amount.micros;
     allocation.seats[*seat].free += loan.amount;
+    let_keep(allocation.seats[*seat], loan.amount, allocation);
     sessions_.all()[*seat].repayments.push_back({.account = loan.account, .amount = loan.amount});
     mark_changed(*seat, loan.account, allocation);
     if (roster_.loans == Loans::quick &&

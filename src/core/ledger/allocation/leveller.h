@@ -26,6 +26,8 @@ public:
     // Notes which seats can take part. Call it before each batch of level().
     void begin_round(Instant now);
 
+    [[nodiscard]] bool are_loans_quick() const { return everyone_.loans == Loans::quick; }
+
     // A new session starts from what the gateway has reported, with no recall under way.
     void on_session(Seat seat, AccountId id, Allocation& allocation);
     // Call these before on_usage() for the same report, and the first before the escrow has it.
@@ -49,6 +51,8 @@ public:
     // Call each straight after a review of the account. The first is true if it needs another.
     bool level_stocks(Instant now, AccountId id, AccountState& state);
     void level(Instant now, AccountId id, Safety& safety, Allocation& allocation);
+    // After any other review. It only fills a busy account's till, if that lacks half.
+    void refill(AccountId id, const Fit& fit, Allocation& allocation);
     void level_again(Instant at, AccountId id);
     void leave_no_stock(Seat seat, AccountId id, Allocation& allocation);
     void make_casual(AccountId id, Allocation& allocation);
@@ -76,6 +80,7 @@ private:
         double reserve = 0;  // What the split leaves in the pool.
     };
 
+    void let_keep(SeatState& seated, Money loan, const Allocation& allocation) const;
     void learn_flow(Instant now, Allocation& allocation);
     static void note_probes(Seat seat, const Usage& usage, Allocation& allocation);
     void cover_debts(AccountId id, const Fit& fit, Allocation& allocation);

@@ -155,7 +155,8 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     if (pool < 0) spare *= 1 - 100 * float_error;
     const double unpadded = spare - set_pads(id, allocation, spare);
     policies_.split({unpadded, seconds_in(sessions_.round_trip()), allocation.flow, roster_.loans,
-                     fit.is_fragile && fit.pace != Pace::one_of_few, fit.pace == Pace::busy},
+                     fit.is_fragile && fit.pace != Pace::one_of_few, fit.pace == Pace::busy,
+                     fit.pace != Pace::one_of_few},
                     shares_);
     const Needs needs = set_marks(allocation, unpadded);
     for (Share& share : shares_) {
@@ -318,6 +319,13 @@ void Leveller::top_up(Seat seat, const Usage& usage, const Fit& fit, Allocation&
     allocation.free += freed.micros;
     seated.free_max = std::max(seated.free_max, static_cast<float>(to_double(seated.free)));
     mark_changed(seat, usage.account, allocation);
+}
+
+void Leveller::refill(AccountId id, const Fit& fit, Allocation& allocation) {
+    if (roster_.loans == Loans::quick && fit.pace == Pace::busy && allocation.wants.all().empty() &&
+        claims_max(fit) - fit.claimed > to_double(allocation.allotted)) {
+        restock(id, fit, allocation, fit.claimed);
+    }
 }
 
 // The pool stays with the lender. `claimed` is as in the Fit, with what has been granted and taken
