@@ -1,55 +1,58 @@
 # Adding a shard, and moving accounts while they trade
 
-**This is a design. Only its model is built:** `spec/moves.pml`.
-
-An account's shard is `id % shards`, and that is fixed at the founding. A firm that outgrows its shards must be founded again, and the busiest accounts can't have a shard of their own.
-The aim is that a moved account waits under 100 ms and no other waits, that each fill counts once, and that a move goes on after a crash at any step.
-
-## The table
-
-Shard 0 journals a numbered table of 1,024 buckets, and of single accounts that have left theirs. With no table, today's rule holds, so a release's data needs no change.
-An account also has a place in its shard, now `id / shards`. A receiver gives each arrival its next free place, and a giver leaves a hole. The lender and the cards go by place, so they need that map too.
-
-The table only says where to ask. **The two shards' journals say who owns an account,** so a node with an old table is told so, and is never wrong.
-
-## A move
-
-| Step | Saved by | What holds afterwards |
-| --- | --- | --- |
-| 1. The intent | Shard 0 | The receiver copies the buckets from a standby's checkpoint, and follows the giver's journal for them. It values them meanwhile. |
-| 2. The release | The giver, once the receiver is a few entries behind | The giver has closed their tills first. It grants, lends and looks no more there, and takes no report of them. Each session's next update has the notice, and no later word counts without that update. |
-| 3. The adoption | The receiver, with their books as of the saved release | It is their successor. Running totals carry over, so gateways keep their budgets. Allotments and ceilings are inherited until every gateway has reported or is reclaimed. |
-| 4. The switch | Each exchange, with a mark in both drop copies | Until its mark, the giver journals their fills without booking them. The receiver takes those from that journal, by position. |
-| 5. The drop | The giver, once the receiver has saved all that it passed on | Shard 0 then saves the new table. |
-
-A gateway stops the accounts at the notice, and sends the receiver a brief first report of them. So they wait for a save, a fetch, a save and one round trip with a first update.
-[A successor takes 34 to 38 ms](warm-takeover.md#the-first-200-ms) from its election to its first grant in a calm market, for a whole shard. A move of a few buckets has less to read, so 100 ms looks within reach. That is an estimate.
-
-Before step 2 is saved a crash just loses the copy. After it the move can only go forward, and either shard's successor finds its step in its journal.
-A new shard is an empty journal and an entry in the table. It gets its accounts by moves, a few buckets at a time.
-
-## What the model found necessary
-
-It has 4.5 million states: one account, two gateways, two fills, a fall, and a crash of either leader at any step. Each of these faults breaks it:
-
-| Fault | Harm |
-| --- | --- |
-| The giver's word reaches a gateway ahead of the notice. | The giver renews that gateway's lease for its other accounts, so no lease ever ends the old terms. This is where a move differs from a takeover. |
-| The receiver adopts a release that is not saved. | The giver's successor books fills that the receiver never has. |
-| The giver drops fills that come after the release. | The exchange has not switched yet, so they are lost. |
-| The receiver frees the allotment after one gateway's report. | The other may have borrowed it. |
+An account's shard was `id % shards`, fixed at the founding. A firm that outgrew its shards had to be founded again, and the busiest accounts could not have a shard of their own.
+The aim was that a moved account waits under 100 ms and no other waits, that each fill counts once, and that a move goes on after a crash at any step. [The internals](../docs/internals/moves.md) say how it works.
 
 ## Options
 
+Only the last was built.
+
 | Option | Verdict |
 | --- | --- |
-| Stop the accounts, recall all budgets, and copy | Simple, but resting orders hold budget that can't be recalled, and one slow gateway makes it take a lease term. |
-| Exchanges send each fill to both shards during a move | Fills then need ids that both sets of books keep. Positions in one stream need nothing new. |
-| Split a shard in two by copying its whole journal | No forwarding, but it moves half of a shard at once, and can't single out busy accounts. |
+| Stop the accounts, recall all budgets, and copy | Resting orders hold budget that can't be recalled, and one slow gateway makes it take a lease term. |
+| Exchanges send each fill to both shards during a move | Fills then need ids that both sets of books keep. |
+| The first shard gets an account's fills for good, and passes them on | No change in the exchanges, but a dead gateway's list of orders would come from two shards that reclaim at different times. |
+| Split a shard by copying its whole journal | Seats, commands and prices agree by construction, but nothing can move to a shard that exists, and the copy takes longer than 100 ms. |
+| Take accounts out of a running leader, and put them into another | The only one that can cost other accounts nothing. But some thirty parts of a leader keep state by place, and all that a successor assumes about gateways that it has not heard is kept by seat, and not by account. |
+| **Each shard begins a new term on the same node** | Those parts are built anew from the books, and the takeover's rules cover the accounts that have come. The price is that all other accounts of both shards go through a takeover too. |
 
-## Not modelled, and open
+The first design had shard 0 keep a table of buckets. None was needed: each shard knows its own moves, and a row's count of moves orders them. It also had the receiver follow the giver's journal beforehand.
+A parcel of up to 4,096 accounts in one entry is simpler.
 
-- No move begins during a reclaim. A gateway that dies during one must be reclaimed by both shards, so step 5 waits for that.
-- Rights to close, covers and credit use move with the books, but their holders' state is not journalled. A takeover has the same gap, and the same code should serve.
-- The receiver takes the wider of the two shards' doubts about each price.
-- Look-ups and the archive must read an account's past from every shard that has had it.
+## What the model found necessary
+
+`spec/moves.pml` has 4.5 million states: one account, two gateways, two fills, a fall, and a crash of either leader at any step. Each of these faults breaks it:
+
+| Fault | Harm | In the code |
+| --- | --- | --- |
+| The giver's word reaches a gateway ahead of the notice. | The giver renews that gateway's lease for its other accounts, so no lease ever ends the old terms. | The notice is in the new term's invitation. |
+| The receiver adopts a release that is not saved. | The giver's successor books fills that the receiver never has. | The parcel waits for the journal, like every message. |
+| The giver drops fills that come after the release. | The exchange has not switched yet, so they are lost. | It passes them on up to the mark. |
+| The receiver frees the allotment after one gateway's report. | The other may have borrowed it. | As after a takeover |
+
+It has no reclaims, commands or credit limits. Each needed a rule that the design lacked:
+
+- **A gateway that one shard has given up may still trade under the other's lease.** So the receiver first saves that it expects the accounts, and gives nobody up until it has the answer.
+- **A split or a correction could be applied by both shards, or by neither.** So both must have the same commands, and the receiver takes none meanwhile.
+- **The home of the credit limits could have statements with the account in neither.** At first no account was to move while limits were set. A sum that is zero only between moves was enough.
+- **A look-up would have said that an order had never traded.** It now reads the giver's journal up to the release, and then the receiver's.
+
+## What the runs found
+
+The first 1,000 seeds with moves found one bug in the product: a blank stake of a vacant seat had no seat on the receiver. With a shard added, an archiver that still had the former file crashed on the new journal.
+Only real processes showed that a restarted gateway waited for the new shard, whose ledgers restart last. The seeds now wait for each gateway too.
+
+## At full size
+
+The questions for a 32-core machine: what does a move cost the other accounts at 2M orders a second, and does a shard for the busiest accounts alone deny fewer orders?
+
+**Neither has been answered.** No such machine was free. `experiments/moves_at_size/measure.py` does both runs.
+[A calm takeover](warm-takeover.md#the-first-200-ms) suggests what to expect of each shard: a first grant after 35 ms, and about 7,000 orders refused as `recalled`.
+
+One small run used real processes, on four cores of a crowded machine: `peak`, seed 9401, 6,000 accounts, 6 gateways and 60,000 orders a second. Three moves took 500 accounts each to an added shard, with no violation.
+They took 226, 700 and 293 ms from the command to the last exchange's mark. 13,600 valid orders per million were denied in those 5 s, against 20,600 in the 2 s before and 4,700 after. An empty check was late for 47% of its orders, so that says little about cost.
+
+## Planted bugs
+
+Of twelve, 70 seeds caught six at first. A move takes a few ticks, so hardly a fill or a reclaim met its steps. Two moves in five now lose one kind of message for up to 400 ms, and a drill takes all of an account's room while it moves. Ten are now caught.
+The other two are a brief report that leaves out an account that has moved, and a home of the credit limits that takes statements from both sides of a move.

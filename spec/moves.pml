@@ -1,6 +1,6 @@
 /*
- * Moving an account between shards: a giver, a receiver, two gateways and an exchange. It is a
- * design, and not built. See journal/moving-accounts.md.
+ * Moving an account between shards: a giver, a receiver, two gateways and an exchange. See
+ * journal/moving-accounts.md.
  *
  * Either shard's leader may crash at any step and lose what it has not saved.
  *

@@ -295,8 +295,10 @@ Result<operate::MovePlan> plan_move(Session& session, const OperateArguments& ar
 Result<int> run_move(Session& session, OperateArguments& arguments) {
     sign(session, arguments);
     const operate::MoveOrder order{arguments.fields["who"], arguments.fields["why"],
-                                   arguments.timeout(),
-                                   [](const std::string& line) { print(line + "\n"); }};
+                                   arguments.timeout(), [](const std::string& line) {
+                                       print(line + "\n");
+                                       std::fflush(stdout);
+                                   }};
     return plan_move(session, arguments)
         .and_then([&](const auto& plan) { return operate::move_accounts(session, plan, order); })
         .map([&](std::size_t moved) {

@@ -16,6 +16,7 @@
 #include "protocol/feed_view.h"
 #include "protocol/kept_kill.h"
 #include "protocol/login_query.h"
+#include "protocol/moves.h"
 #include "protocol/names_in_use.h"
 #include "protocol/open_lots.h"
 #include "protocol/past.h"
@@ -60,7 +61,8 @@ bool only_asks(Role to, Frame frame) {
            (to == Role::archiver && is_any<archive::ArchiveQuery>(frame)) ||
            is_any<Fetch, List, Recall, ShardQuery, AccountQuery, ledger::RoomQuery, GatewayQuery,
                   ActivityQuery, OpenLotsQuery, PriceQuery, FeedQuery, LinkQuery, EditionQuery,
-                  TraderQuery, KilledQuery, LoginQuery, CreditQuery, TermsQuery, PastQuery>(frame);
+                  TraderQuery, KilledQuery, LoginQuery, CreditQuery, TermsQuery, PastQuery,
+                  PlacementQuery>(frame);
 }
 
 // For a frame to a keeper. Each of these begins with its journal, or with a client and then that.

@@ -20,6 +20,8 @@ Result<> rush_at_the_limit(Cluster& cluster, const Traders& traders, Random& ran
 
 // The same while the account's leader changes, once or twice, and has left something unsaved.
 Result<> rush_through_a_takeover(Cluster& cluster, const Traders& traders, Random& random);
+// The same while the account moves, with a borrower that the receiver hears late, or not at all.
+Result<> rush_through_a_move(Cluster& cluster, const Traders& traders, Random& random);
 
 // A gateway borrows much of an account's room, and is away when the leader changes.
 // `reopens_late` says that a successor leaves most accounts waiting for a good while.

@@ -36,6 +36,7 @@ private:
     void strike();
     void schedule_moves(Duration length);
     void move_accounts(Duration end);
+    void lose_a_step(Duration length);
     void ambush_move(const MoveRequest& move);
     [[nodiscard]] std::optional<NodeId> claim(std::initializer_list<Role> roles);
     void repair_later(NodeId node, Duration length, std::function<void()> repair);

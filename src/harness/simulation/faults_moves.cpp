@@ -25,10 +25,26 @@ void Faults::move_accounts(Duration end) {
         if (state == MoveState::refused)
             world_.after(random_.spread(20ms, 300ms), [this, end] { move_accounts(end); });
     });
+    if (random_.chance(0.4)) lose_a_step(std::min(random_.spread(20ms, 400ms), end - world_.now()));
     if (!random_.chance(0.6)) return;
     // Each step takes about a tick, a save and a hop.
     world_.after(random_.between(0s, 12 * cluster_.settings().tick + 10ms), [=, this] {
         if (world_.now() < end && cluster_.tool().is_moving()) ambush_move(request);
+    });
+}
+
+// A move takes a few ticks, which is too short for fills and reclaims to meet each of its steps.
+void Faults::lose_a_step(Duration length) {
+    constexpr std::array types{SwitchAccounts::type, SwitchAccounts::type, Delivery::type,
+                               MoveProgress::type};
+    world_.on_send = [&world = world_, next = world_.on_send, lost = random_.pick(types),
+                      until = world_.now() + length](NodeId from, NodeId to, Frame frame) {
+        return (frame.type != lost || world.now() >= until) && (!next || next(from, to, frame));
+    };
+    if (!random_.chance(0.5)) return;
+    world_.after(random_.between(0s, length / 2), [this, end = end_] {
+        const auto gateway = world_.now() + 5ms < end ? claim({Role::gateway}) : std::nullopt;
+        if (gateway) take_down(Fault::kill, *gateway, 1ms);
     });
 }
 

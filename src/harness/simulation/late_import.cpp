@@ -16,6 +16,11 @@ void import_in_turn(Cluster& cluster, Duration delay, const Command& import) {
         };
         if (std::ranges::any_of(cluster.tool().given(), is_ahead))
             return import_in_turn(cluster, 5ms, import);
+        // Held fills wait for it, so an operator who is cut off from a leader finds another way.
+        const std::uint32_t ledgers =
+            cluster.moves_accounts() ? cluster.settings().topology.ledgers : 0;
+        for (std::uint32_t index = 0; index < ledgers; ++index)
+            cluster.world().heal(Operator::id, {Role::ledger, index});
         cluster.tool().command(import);
     });
 }

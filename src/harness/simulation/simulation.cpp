@@ -244,6 +244,14 @@ Result<> test_takeover(Cluster& cluster, Traders& traders, std::uint64_t seed) {
         });
 }
 
+Result<> test_move(Cluster& cluster, Traders& traders, std::uint64_t seed) {
+    Random random(seed * 83);
+    cluster.tool().confirm_doubted_prices();
+    return settle(cluster)
+        .and_then([&] { return rush_through_a_move(cluster, traders, random); })
+        .and_then([&] { return require_approvals(cluster, traders); });
+}
+
 Result<> judge(const audit::Findings& findings) {
     if (findings.clean()) return {};
     std::vector<std::string> counts;
@@ -341,7 +349,9 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
                                    : Result<>{};
         })
         .and_then([&] {
-            return rushes_takeovers(seed) ? test_takeover(cluster, traders, seed) : Result<>{};
+            if (rushes_takeovers(seed)) return test_takeover(cluster, traders, seed);
+            return moves_accounts(seed) && !has_terms(seed) ? test_move(cluster, traders, seed)
+                                                            : Result<>{};
         })
         .and_then([&] { return cluster.finish(); })
         .and_then(judge)
