@@ -105,6 +105,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [One command on many machines](one-command-on-many-machines.md)
 - [What the risk desk is shown, and who may raise a limit](risk-desk-figures.md)
 - [Each client's own terms](client-terms.md)
+- [Cash at hand: buying power with no round trip](cash-at-hand.md)
 - [Traders, logins and short sales](traders-and-short-sales.md)
 - [What-if, and the largest order that fits](what-if.md)
 - [Alerts that name the account](named-alerts.md)

@@ -25,7 +25,7 @@ The old controls became rows of a second layer, which holds only maximums. That 
 | --- | --- |
 | Raise the scan range to 100% for a cash account | Charges, scenarios and sheets are shared by all accounts. Hedges would net, and a fall would cancel the orders of a paid-up account. |
 | A second budget of money, levelled like the first | It is the fastest, but needs its own recalls, repricing and recovery, for accounts that send few orders. |
-| **Grant lots at a price, on request** | Position limits already escrow lots through failures. The ledger knows the holdings, and so which lots only close. It costs a round trip for each order. |
+| **Grant lots at a price, on request** | Position limits already escrow lots through failures. The ledger knows the holdings, and so which lots only close. It costs a round trip for each order, unless [idle cash](cash-at-hand.md) pays for it. |
 
 Close-only and long-only are the same escrow with a bound of zero. A flag in the gateway would have let sixty gateways each close the position.
 

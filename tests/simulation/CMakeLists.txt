@@ -10,6 +10,7 @@ add_test(NAME simulation_adapter_tick_seeds
 set_tests_properties(simulation_venue_seeds simulation_adapter_venue_seeds
                      simulation_adapter_tick_seeds
                      PROPERTIES PROCESSORS 8 COST 40)
+add_test(NAME simulation_cash_seeds COMMAND headroom simulate --seed 2699999981 --seeds 40 --jobs 2)
 add_test(NAME simulation_clearer_seeds
          COMMAND headroom simulate --seed 3000000001 --seeds 60 --jobs 8)
 set_tests_properties(simulation_clearer_seeds PROPERTIES PROCESSORS 8 COST 20)

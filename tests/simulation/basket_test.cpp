@@ -24,7 +24,9 @@ protected:
         world().on_send = [this](NodeId /*from*/, NodeId /*to*/, Frame frame) {
             if (frame.type != BudgetUpdate::type) return true;
             const auto update = wire::decode<BudgetUpdate>(frame.body).value_or(BudgetUpdate{});
-            if (!update.closings.empty()) grants.push_back(update.closings.size());
+            const std::size_t count = std::ranges::count_if(
+                update.closings, [](const auto& each) { return each.key.right != Right::cash; });
+            if (count != 0) grants.push_back(count);
             return true;
         };
     }
@@ -44,7 +46,7 @@ protected:
     }
 
     std::vector<InstrumentId> stocks;
-    std::vector<std::size_t> grants;  // How many each update had.
+    std::vector<std::size_t> grants;  // How many of lots each update had.
 };
 
 TEST_F(Basket, OfACashAccountIsJudgedInOneLookAndGetsExactlyWhatItCanPayFor) {

@@ -151,6 +151,65 @@ TEST_F(Client, ACashAccountBuysWhatItCanPayForAndIsNeverShort) {
     EXPECT_EQ(approved_of_rivals(buy(1000), 1s), 1000);
 }
 
+// Its first order in any name fetches cash for the next, and its first sale some of its lots.
+struct CashAtHand : Client, testing::WithParamInterface<std::int64_t> {
+    void begin() {
+        start();
+        set({{margin, GetParam()}});
+        pass(0, filling(buy(100)));
+    }
+    bool passes_at_once(const Order& order) {
+        const bool has_passed = cluster().gateway(0).send(order).approved();
+        world().run_for(50ms);
+        return has_passed;
+    }
+};
+INSTANTIATE_TEST_SUITE_P(Classes, CashAtHand, testing::Values(term::cash, term::one / 2));
+
+TEST_P(CashAtHand, PaysForBuysInAnyNameWithNoRoundTrip) {
+    begin();
+    for (int count = 0; count < 30; ++count)
+        EXPECT_TRUE(passes_at_once(order(client, 20, count % 2 == 0 ? acme : delta))) << count;
+    pass(0, sell(1));
+    EXPECT_TRUE(passes_at_once(sell(5)));
+}
+
+TEST_P(CashAtHand, ComesBackForAnotherGatewaysOrder) {
+    begin();
+    const Quantity most = GetParam() == term::cash ? 900 : 1900;
+    EXPECT_EQ(answer(1, buy(most + 1)), Reason::buying_power);
+    pass(1, buy(most));
+    EXPECT_FALSE(passes_at_once(buy(1)));
+}
+
+TEST_P(CashAtHand, ComesBackBeforeAWithdrawalTakesIt) {
+    begin();
+    command({.kind = CommandKind::transfer,
+             .flag = 1,
+             .target = raw(client),
+             .amount = money_below(-90'000)});
+    EXPECT_FALSE(was_rejected());
+    EXPECT_FALSE(passes_at_once(buy(101)));
+}
+
+TEST_P(CashAtHand, ComesBackAfterAConfirmedWithdrawalUnderANewLeader) {
+    begin();
+    lose_leader();
+    command({.kind = CommandKind::transfer, .target = raw(client), .amount = money_below(-90'000)});
+    world().run_for(500ms);
+    EXPECT_FALSE(passes_at_once(buy(101)));
+}
+
+TEST_F(Client, AnAccountThatMayBeShortHasNoCashAtHand) {
+    start();
+    set({{margin, term::one / 2}});
+    pass(0, buy(1));
+    pass(1, sale(client, 1, delta));
+    world().run_for(500ms);
+    pass(0, buy(1));
+    EXPECT_FALSE(cluster().gateway(0).send(order(client, 1, delta)).approved());
+}
+
 TEST_F(Client, ACashAccountPaysForAFutureBelowZeroAsItWouldHoldIt) {
     const Contract contract{.kind = InstrumentKind::future,
                             .multiplier = 1000,

@@ -50,7 +50,9 @@ public:
         Closable cover;
     };
 
+    // Each account's cash has a slot that no position's rights can push it out of.
     [[nodiscard]] static std::size_t place_of(const ClosingKey& key) {
+        if (key.right == Right::cash) return places + raw(key.account) % places;
         return hash_of(key, place_bits);
     }
 
@@ -188,6 +190,7 @@ public:
 
 private:
     static constexpr int place_bits = 12;
+    static constexpr std::size_t places = std::size_t{1} << place_bits;
     static constexpr int doubt_bits = 16;
 
     struct alignas(8) State {
@@ -245,7 +248,7 @@ private:
 
     std::vector<std::atomic<int>> doubts_ = std::vector<std::atomic<int>>(1 << doubt_bits);
     std::atomic<bool> is_recounting_{false};
-    std::vector<Slot> slots_ = std::vector<Slot>(std::size_t{1} << place_bits);
+    std::vector<Slot> slots_ = std::vector<Slot>(2 * places);
     boost::lockfree::spsc_queue<Dropped, boost::lockfree::capacity<64>> dropped_;
 };
 

@@ -57,6 +57,7 @@ void Closings::want(Instant now, const ClosingKey& key, Need need, Bid bid, Quan
 }
 
 void Closings::on_taken(Instant now, const ClosingKey& key, Quantity quantity) {
+    if (quantity < 0) return on_taken(now, cash_of(key.account), -quantity);
     if (Posted* each = posted(key)) each->held_until = now + rest_kept_for;
     give_back(key, quantity);
     Wish& wish = due_[key];

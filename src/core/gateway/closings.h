@@ -1,6 +1,6 @@
 // The rights to close and to trade that one incarnation holds. They are fetched when an order needs
 // them, and go back soon if it doesn't come again, since another gateway may need them next. Only a
-// stock of the right to trade stays, until it is recalled.
+// stock of the right to trade, or of cash, stays until it is recalled.
 #pragma once
 
 #include <deque>
@@ -23,7 +23,7 @@ public:
     // An order was refused, or is waiting. It may turn out to need only the `least`.
     void want(Instant now, const ClosingKey& key, Need need, Bid bid = {},
               Quantity least = any_quantity);
-    // The check has taken this much off the Board.
+    // The check has taken this much off the Board. Below zero, it was of the account's cash.
     void on_taken(Instant now, const ClosingKey& key, Quantity quantity);
     // Open orders hold this much more, or less. What the check has not taken is an overdraft.
     void hold(const ClosingKey& key, Quantity quantity, WideMicros cost = 0);

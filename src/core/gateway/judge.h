@@ -93,6 +93,7 @@ public:
     }
 
     // How much of the right to trade the order took that was approved last. It tells only once.
+    // Below zero, it has taken so much of its account's cash instead.
     [[nodiscard]] Quantity take_traded() { return traded_ == 0 ? 0 : std::exchange(traded_, 0); }
 
 private:
@@ -200,6 +201,7 @@ private:
                                      CreditCheck::Pricing& pricing) const;
     [[nodiscard]] Reason check_chase(const Order& amend, Price worst_price) const;
     Reason spend_right(const Order& order, const Answer& answer, Reason reason);
+    Reason spend_cash(const Order& order, Quantity lots, Bid bid);
     Reason spend_cover(const Order& order, Answer& answer, Reason reason, Debit& held);
     [[nodiscard]] bool still_hold(CoverGrounds grounds, const ClosingKey& key) const;
     Reason spend_whole(const Order& order, Answer& answer, Debit& held);
@@ -237,6 +239,7 @@ private:
     std::uint64_t terms_version_ = 0;
     bool counts_lots_ = false;  // See ClientTerms for these two.
     bool counts_cost_ = false;
+    bool takes_cash_ = false;  // Only with that.
     bool needs_round_trip_ = false;
     bool keeps_charge_ = false;
     const bool has_arrays_ = board_.model.source == model::Source::arrays;

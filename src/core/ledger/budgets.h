@@ -71,7 +71,10 @@ public:
     // The caller revalues the accounts that have a new cap or backing. It names them if it needs
     // several calls for that.
     void on_terms_changed(Instant now, std::span<const AccountId> unvalued);
-    void on_withdrawal(AccountId id) { power_calls_.on_withdrawal(id, closings().excess_of(id)); }
+    void on_withdrawal(AccountId id) {
+        power_calls_.on_withdrawal(
+            id, closings_.has_lent(id, {}) ? std::nullopt : closings_.excess_of(id));
+    }
     void before_login_closes(Instant now, Seat seat, std::uint32_t exchange);
     void before_reclaim(Instant now, Seat seat) {
         if (allotments_.may_have_relent(seat)) allotments_.hold_budgets(now, seat);
@@ -119,6 +122,7 @@ public:
     [[nodiscard]] const Holders& holders() const { return holders_; }
     [[nodiscard]] const Escrow& escrow() const { return escrow_; }
     [[nodiscard]] const Closings& closings() const { return closings_; }
+    Closings& closings() { return closings_; }
     [[nodiscard]] const Covers& covers() const { return covers_; }
     [[nodiscard]] const Marks& marks() const { return marks_; }
     [[nodiscard]] Marks& marks() { return marks_; }

@@ -584,6 +584,13 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
         return office_.send(from, reply);
     }
     if (!office_.books.has_taken(command)) {
+        // The tool asks again, and by then gateways have given back the cash that it takes.
+        if (command.kind == CommandKind::transfer && command.flag != 0 &&
+            command.amount < Money{} && command.amount >= Money{} - money_max &&
+            check_head(office_.books, office_.shard, command) &&
+            budgets_.closings().recall_for_withdrawal(now, account_in(command),
+                                                      Money{} - command.amount))
+            return;
         if (const Result<> valid = check(now, request); !valid) {
             reply.error = valid.error();
             reply.is_overtaken = is_overtaken(request);

@@ -32,8 +32,9 @@ std::optional<AccountBook> group_book(const AccountBook& book, InstrumentId id,
     std::ranges::copy_if(book.resting, std::back_inserter(part.resting),
                          [&](const Lot& each) { return has(*group, each.instrument); });
     std::ranges::copy_if(
-        book.closings, std::back_inserter(part.closings),
-        [&](const ClosingStake& each) { return has(*group, each.key.instrument); });
+        book.closings, std::back_inserter(part.closings), [&](const ClosingStake& each) {
+            return each.key.right != Right::cash && has(*group, each.key.instrument);
+        });
     return part;
 }
 

@@ -168,6 +168,10 @@ struct ClientTerms {
     [[nodiscard]] bool counts_cost(Side side) const {
         return has_buying_power() && side == Side::buy;
     }
+    // Nothing else bounds its lots, so Right::cash can stand in for them, unless it is a future.
+    [[nodiscard]] bool counts_only_cost(Side side) const {
+        return counts_cost(side) && bound(side).lots == term::unlimited;
+    }
 };
 
 // In an AccountDetail.

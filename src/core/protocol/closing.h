@@ -21,6 +21,9 @@ enum class Right : std::uint8_t {
     // its totals, so that it is journalled with that cover and ends with it.
     bid,
     sell_short,  // It stands in for `trade` in a sale that is marked short.
+    // No lots, but whole units of an account's idle cash. They pay for a buy in place of `trade`,
+    // whose lots the gateway then reports as an overdraft. See ledger/allocation/closings_cash.cpp.
+    cash,
 };
 
 constexpr Right right_to_trade(bool is_short) {
@@ -71,6 +74,11 @@ struct ClosingKey {
     }
     friend constexpr auto operator<=>(const ClosingKey&, const ClosingKey&) = default;
 };
+
+constexpr ClosingKey cash_of(AccountId account) {
+    return {account, any_instrument, Side::buy, Right::cash};
+}
+inline constexpr Quantity cash_stock_max = INT32_MAX;
 
 struct Closable {
     ClosingKey key;

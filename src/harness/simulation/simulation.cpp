@@ -54,6 +54,9 @@ bool has_two_feeds(std::uint64_t seed) { return seed % 47 < 12; }
 bool has_slow_links(std::uint64_t seed) { return seed % 43 < 10; }
 bool loses_exchanges(std::uint64_t seed) { return seed % 31 < 6; }
 bool has_terms(std::uint64_t seed) { return seed % 59 < 12; }
+bool spends_cash(std::uint64_t seed) {
+    return seed >= first_cash_seed && seed < first_clearer_seed;
+}
 bool corrects(std::uint64_t seed) { return seed % 37 < 8 && !imports_late(seed); }
 bool has_clearer(std::uint64_t seed) {
     return seed >= first_clearer_seed && seed < first_tick_seed;
@@ -382,6 +385,17 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         });
 }
 
+Result<> play_cash(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& outcome) {
+    if (auto open = open_cluster(cluster, seed); !open) return open;
+    Traders traders(cluster, cluster.settings().topology.shards);
+    Faults faults(cluster);
+    const Result<> spent = spend_cash(cluster, traders, faults, random);
+    outcome.faults = faults.injected();
+    return spent.and_then([&] { return require_approvals(cluster, traders); })
+        .and_then([&] { return cluster.finish(); })
+        .and_then(judge);
+}
+
 Result<> play_storage(Cluster& cluster, Random& random, Outcome& outcome) {
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
     Traders traders(cluster, cluster.settings().topology.shards);
@@ -463,7 +477,11 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
         blueprint.run_time = random.spread(2ms, 100ms);
         blueprint.run_time_per_holding = {};
     }
-    if (imports_late(seed)) add_late_entries(blueprint);
+    if (spends_cash(seed)) {
+        add_account(blueprint.firm, random.between(5'000.0, 100'000.0));
+    } else if (imports_late(seed)) {
+        add_late_entries(blueprint);
+    }
     if (has_lenders(seed)) add_lenders(blueprint, seed);
     if (works_in_slices(seed)) {
         blueprint.policies.slice_max = 2;
@@ -502,7 +520,8 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
     const Result<> played = seed >= first_storage_seed ? play_storage(cluster, random, outcome)
                             : seed >= first_adapter_seed
                                 ? play_adapters(cluster, seed, random, outcome)
-                                : play(cluster, random, seed, outcome);
+                            : spends_cash(seed) ? play_cash(cluster, random, seed, outcome)
+                                                : play(cluster, random, seed, outcome);
     if (!played) outcome.problem = played.error();
     count_events(cluster, outcome);
     return outcome;

@@ -23,6 +23,8 @@ struct Outcome {
 
 // From here on, most seeds also leave nodes without prices, and test every deficit.
 inline constexpr std::uint64_t first_blinding_seed = 1'000'000;
+// From here to the next, only one cash or percentage account trades, and starts with nothing held.
+inline constexpr std::uint64_t first_cash_seed = 2'600'000'000;
 // From here to the next range, a firm's model gives arrays. See clearer.h.
 inline constexpr std::uint64_t first_clearer_seed = 3'000'000'000;
 // In the last half of each billion from here to the storage's seeds, contracts have ticks.

@@ -17,6 +17,13 @@ public:
           accounts_{AccountId{0}, AccountId{random.below(cluster.firm().accounts().size())}},
           instruments_{InstrumentId{0},
                        InstrumentId{random.below(cluster.firm().instruments().size())}} {}
+    Drill(Cluster& cluster, const Traders& traders, Random& random, AccountId only)
+        : cluster_(cluster),
+          traders_(traders),
+          random_(random),
+          accounts_{only, only},
+          instruments_{InstrumentId{0},
+                       InstrumentId{random.below(cluster.firm().instruments().size())}} {}
 
     // The first account has margin to spare, so only its lots hold it back.
     void begin() {
@@ -46,7 +53,7 @@ public:
         give(row);
     }
 
-    void trade() {
+    void trade(double buy_chance = 0.5) {
         Terminal& terminal = cluster_.gateway(random_.below(cluster_.settings().topology.gateways));
         const std::size_t count = terminal.tickets().size();
         const Ticket* earlier =
@@ -57,7 +64,7 @@ public:
         if (is_about_earlier && random_.chance(0.4)) return terminal.cancel(token);
         Order order =
             traders_.plain_order(random_.pick(accounts_), random_.pick(instruments_), Side::buy, 1);
-        order.side = random_.chance(0.5) ? Side::buy : Side::sell;
+        order.side = random_.chance(buy_chance) ? Side::buy : Side::sell;
         order.closes = random_.chance(0.1);
         const auto life_us = static_cast<std::uint32_t>(random_.spread(1ms, 1s) / 1us);
         order.venue_data =
@@ -120,6 +127,27 @@ Result<> trade_under_terms(Cluster& cluster, const Traders& traders, Faults& fau
         cluster.world().run_for(std::max(answered_by - cluster.world().now(), Duration{}));
         return lifted;
     });
+}
+
+Result<> spend_cash(Cluster& cluster, const Traders& traders, Faults& faults, Random& random) {
+    const AccountId client{static_cast<std::uint32_t>(cluster.firm().accounts().size() - 1)};
+    Drill drill(cluster, traders, random, client);
+    drill.begin();
+    if (auto begun = wait_for_commands(cluster); !begun) return begun;
+    faults.inject(2 * spell, random.below(6));
+    const double buy_chance = random.between(0.55, 0.95);
+    for (const Duration end = cluster.world().now() + 2 * spell; cluster.world().now() < end;) {
+        if (random.chance(0.01)) {
+            cluster.tool().command({.kind = CommandKind::transfer,
+                                    .target = raw(client),
+                                    .amount = money_below(random.between(-10'000.0, 20'000.0))});
+        }
+        drill.trade(buy_chance);
+        cluster.world().run_for(random.between(1us, random.chance(0.7) ? 100us : 60ms));
+    }
+    cluster.world().run_for(500ms);
+    drill.lift_all();
+    return wait_for_commands(cluster);
 }
 
 }  // namespace headroom::sim

@@ -24,6 +24,8 @@ Closings::Closings(Office& office, Sessions& sessions, const Marks& marks)
     }
 }
 
+bool Closings::has_time() const { return instruments_valued_ < instruments_valued_per_turn; }
+
 ClientTerms Closings::terms_of(const ClosingKey& key) const {
     const bool is_listed = office_.books.reference().is_listed(key.instrument);
     return office_.books.client_terms_of(key.account, is_listed ? key.instrument : any_instrument);
@@ -166,22 +168,27 @@ void Closings::add_granted(std::span<const ClosingStake> stakes, GrantedPower& g
         const ClosingKey& key = stake.key;
         const std::optional<Seat> seat = office_.books.seat_of(stake.incarnation);
         if (!seat || !counts_orders(key.right) || stake.held() <= 0) continue;
-        std::optional<double> cost;
-        if (is_priced(key)) {
-            const Session& session = sessions_.all()[*seat];
-            const auto known = session.costs.find(key);
-            const auto unspent =
-                static_cast<double>(std::max<Quantity>(0, stake.held() - session.resting_in(key)));
-            if (known == session.costs.end() || (unspent > 0 && !known->second.bid)) {
-                granted.unpriced.insert(key.instrument);
-                continue;
-            }
-            cost =
-                known->second.resting +
-                unspent * std::max(0.0, to_double(Price{known->second.bid.value_or(Bid{}).price}));
+        const std::optional<double> cost = is_priced(key) ? cost_of(stake, *seat) : std::nullopt;
+        if (is_priced(key) && !cost) {
+            granted.unpriced.insert(key.instrument);
+        } else {
+            granted.power.add(key.instrument, key.side, stake.held(), cost);
         }
-        granted.power.add(key.instrument, key.side, stake.held(), cost);
     }
+}
+
+std::optional<double> Closings::cost_of(const ClosingStake& stake, Seat seat) const {
+    const Session& session = sessions_.all()[seat];
+    const auto known = session.costs.find(stake.key);
+    const auto unspent =
+        static_cast<double>(std::max<Quantity>(0, stake.held() - session.resting_in(stake.key)));
+    if (known == session.costs.end() || (unspent > 0 && !known->second.bid)) return std::nullopt;
+    return known->second.resting +
+           unspent * std::max(0.0, to_double(Price{known->second.bid.value_or(Bid{}).price}));
+}
+
+Quantity Closings::left_to_close(const ClosingKey& key) const {
+    return left_within(0, key.with(Right::trade), std::mem_fn(&ClosingStake::held));
 }
 
 Closings::GrantedPower Closings::granted_power(AccountId id) const {
@@ -206,13 +213,15 @@ std::optional<double> Closings::excess_of(AccountId id) const {
 
 // Lots that are unspent become good for the new price too, so they count at the higher of the two.
 // Those for cost add to no position, so no bound holds them. They are free if all bids only close.
-void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage& usage,
+bool Closings::answer_by_power(Instant now, Session& session, const ClosingUsage& usage,
                                Powers& powers) {
     const ClosingKey& key = usage.key;
     const Books& books = office_.books;
     const Quantity by_bound = left_to_grant(key);
     const Quantity added_min = usage.wanted_min - usage.for_cost_min;
-    if (std::max<Quantity>(by_bound, 0) < added_min) return void(answer(session, usage));
+    if (std::max<Quantity>(by_bound, 0) < added_min) {
+        return answer(session, usage) || usage.wanted_min > order_max(key).lots;
+    }
 
     if (!powers.has_prices)
         powers.has_prices = marks_.are_fresh(now) && !books.awaits_price(key.account);
@@ -227,7 +236,11 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
         return lot_worth(key.instrument, books.reference(), marks_).most /
                books.reference().contract(key.instrument).multiplier;
     };
-    if (powers.granted) {
+    // Cash that is out was lent whatever the prices, and nothing may make it depend on them.
+    const bool has_cash = has_cash_out(key.account);
+    if (has_cash) {
+        if (has_unspent) powers.idle_cash.reset();  // Those lots may have become dearer.
+    } else if (powers.granted) {
         count_again(key, *powers.granted);
     } else if (has_prices && knows_all_of(key.account)) {
         instruments_valued_ +=
@@ -236,25 +249,32 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
     BuyingPower* power =
         powers.granted && powers.granted->unpriced.empty() ? &powers.granted->power : nullptr;
     // Without it, only lots that close.
-    const Quantity closing =
-        left_within(0, key.with(Right::trade), std::mem_fn(&ClosingStake::held));
-    const Quantity by_power =
-        power != nullptr ? power->lots_left(key.instrument, key.side, price_of(bid.value_or(Bid{})))
-                         : closing;
+    const Quantity closing = left_to_close(key);
+    const double price = price_of(bid.value_or(Bid{}));
+    const Quantity by_power = power != nullptr ? power->lots_left(key.instrument, key.side, price)
+                              : has_cash && is_priced(key) ? lots_for_idle_cash(key, price, powers)
+                                                           : closing;
     const Quantity for_any = std::min(by_power, by_bound);
     const Quantity added = std::max<Quantity>(0, std::min(for_any, usage.wanted - usage.for_cost));
     const Quantity lots =
         std::min(added + usage.for_cost, added <= closing ? any_quantity : by_power);
     if (lots >= std::max<Quantity>(usage.wanted_min, 1) && added >= added_min &&
         (bid || !is_priced(key))) {
-        return grant(session, lots,
-                     {.key = key,
-                      .errand = Errand::cover,
-                      .bid = bid.value_or(Bid{}),
-                      .for_cost = lots > for_any ? lots - added : 0});
+        if (powers.idle_cash && is_priced(key))
+            *powers.idle_cash -= static_cast<double>(lots) * price *
+                                 books.reference().contract(key.instrument).multiplier;
+        // A stock beside a short sale would no longer only close.
+        if (key.side == Side::sell && lots > closing)
+            take_back_stocks(key, {.errand = Errand::recall});
+        grant(session, lots,
+              {.key = key,
+               .errand = Errand::cover,
+               .bid = bid.value_or(Bid{}),
+               .for_cost = lots > for_any ? lots - added : 0});
+        return true;
     }
     bid = before;
-    if (!has_prices || books.account(key.account).in_transit != 0) return;
+    if (!has_prices || books.account(key.account).in_transit != 0) return true;
     if (!powers.resting)
         instruments_valued_ += powers.resting.emplace(resting_power(key.account)).instruments();
     const Quantity most = powers.resting->lots_left(key.instrument, key.side, price_of(usage.bid));
@@ -266,14 +286,15 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
            .bid = usage.bid,
            .free_max = free_max,
            .reason = Reason::buying_power});
+    return usage.wanted_min > most;
 }
 
 // All stocks together are at most half of what is left.
-void Closings::stock(Session& session, const ClosingUsage& usage, Quantity asked) {
+void Closings::stock(Session& session, const ClosingUsage& usage, Quantity left) {
     const Quantity held = stake_of(office_.books, usage.key, session.incarnation).held();
-    const Quantity unspent = std::max<Quantity>(0, held - usage.resting - asked);
-    const Quantity left = std::min(left_to_grant(usage.key), order_quantity_max);
-    const Quantity share = (left + unspent) / (Quantity{2} * office_.settings.topology.gateways);
+    const Quantity unspent = std::max<Quantity>(0, held - usage.resting - usage.wanted);
+    const Quantity share = (std::min(left, order_quantity_max) + unspent) /
+                           (Quantity{2} * office_.settings.topology.gateways);
     if (2 * unspent >= share) return;
     grant(session, share - unspent, {.key = usage.key, .errand = Errand::stock});
 }
@@ -318,6 +339,9 @@ void Closings::on_report(Instant now, Seat seat, std::span<const ClosingUsage> r
         const AccountId id = usage.key.account;
         if (office_.books.owns(id)) serve(now, session, usage, powers[id]);
     }
+    for (const auto& [id, power] : powers) {
+        if (power.wants_cash) stock_cash(now, session, id);
+    }
 }
 
 void Closings::book(Session& session, const ClosingUsage& usage) {
@@ -329,11 +353,18 @@ void Closings::book(Session& session, const ClosingUsage& usage) {
     const Quantity returned =
         usage.returned - stake_of(office_.books, key, session.incarnation).returned;
     if (returned != 0) office_.commit(records::ClosingMoved{key, session.incarnation, 0, returned});
-    if (returned < 0) on_position_changed(key.account);
+    if (returned < 0 && !(is_priced(key) && terms_of(key).counts_only_cost(key.side)))
+        on_position_changed(key.account);
 }
 
 void Closings::serve(Instant now, Session& session, const ClosingUsage& usage, Powers& powers) {
     const ClosingKey& key = usage.key;
+    if (key.right == Right::cash) {
+        powers.wants_cash = powers.wants_cash || usage.spends != 0;
+        return;
+    }
+    // Most reports are only of orders that cash has paid for, or that have ended.
+    if (usage.wanted <= 0 && usage.spends == 0) return;
     if (key.right == Right::cover || awaits_fills(key) ||
         office_.books.halt_of(key.account) != Halt::none) {
         return;
@@ -353,21 +384,35 @@ void Closings::serve(Instant now, Session& session, const ClosingUsage& usage, P
     }
     if ((usage.spends & asks_for_excess) != 0) tell_excess(session, key);
     // A reduce-only order may take the lots that another was to close, which then opens.
-    if (terms.has_buying_power()) {
-        const bool has_time =
-            powers.granted || powers.resting || instruments_valued_ < instruments_valued_per_turn;
-        if (usage.wanted <= 0 || !has_time) return;
-        answer_by_power(now, session, usage, powers);
+    const bool has_power = terms.has_buying_power();
+    if (has_power && usage.wanted > 0) {
+        if (!powers.granted && !powers.resting && !powers.idle_cash && !has_time()) return;
+        const bool is_settled = answer_by_power(now, session, usage, powers);
         if (powers.granted) count_again(key, *powers.granted);
+        if (!is_settled) return recall_for(now, key);
     } else if (usage.wanted > 0 && !answer(session, usage)) {
-        if (usage.wanted_min > order_max(key).lots) return;
-        short_until_[key.account] = now + tuning::no_stocks_for;
-        take_back_stocks(key, {.errand = Errand::recall});
-    } else if (is_to_trade(key.right) &&
-               (usage.wanted > 0 || (usage.spends & ~asks_for_excess) != 0) &&
-               now >= short_until_[key.account]) {
-        stock(session, usage, usage.wanted);
+        if (usage.wanted_min <= order_max(key).lots) recall_for(now, key);
+        return;
     }
+    if (!is_to_trade(key.right) || (usage.wanted <= 0 && (usage.spends & ~asks_for_excess) == 0) ||
+        now < short_until_[key.account])
+        return;
+    if (!has_power) {
+        stock(session, usage, left_to_grant(key));
+    } else if (key.side == Side::sell && left_to_close(key) > 0) {
+        stock(session, usage, std::min(left_to_grant(key), left_to_close(key)));
+        if (powers.granted) count_again(key, *powers.granted);
+    } else if (terms.counts_only_cost(key.side) && usage.wanted > 0) {
+        powers.wants_cash = true;
+    }
+}
+
+void Closings::recall_for(Instant now, const ClosingKey& key) {
+    Instant& until = short_until_[key.account];
+    until = std::max(until, now + tuning::no_stocks_for);
+    take_back_stocks(key, {.errand = Errand::recall});
+    if (key.side == Side::buy || left_to_close(key) < left_to_grant(key))
+        take_back_cash(key.account);
 }
 
 void Closings::on_position_changed(AccountId id) {
@@ -407,7 +452,8 @@ bool Closings::add_excesses(Instant now, AccountId id, TrimReduceOnly& trim) {
 // their gateways hear of any excess.
 bool Closings::stop_beyond_limit(AccountId id) {
     if (!office_.books.terms().book.has_any(term::of_lots)) return false;
-    bool found = false;
+    bool found = has_lent(id, {});
+    if (found) take_back_cash(id);
     std::optional<Excess> excess;
     std::optional<ClosingKey> last;
     for (const ClosingStake& stake : office_.books.account(id).closings) {
@@ -416,6 +462,9 @@ bool Closings::stop_beyond_limit(AccountId id) {
             excess = excess_in(stake.key);
             if (!excess) take_back_stocks(stake.key, {.keep = 0});
             found = found || !excess;
+            if (stake.key.side == Side::sell && left_to_close(stake.key) < 0 &&
+                terms_of(stake.key).has_buying_power())
+                take_back_stocks(stake.key, {.errand = Errand::recall});
         }
         const std::optional<Seat> seat = office_.books.seat_of(stake.incarnation);
         if (excess && excess->lots != 0 && seat && sessions_.all()[*seat].open)

@@ -10,7 +10,7 @@
 // Where terms count lots, every other order needs the right to trade. Both rights
 // count against the limit, as either order may fill last. A gateway that uses this right is kept
 // stocked with a little, which is recalled when another runs short. Buying power is shared
-// by all instruments, so an account that has it gets no stocks.
+// by all instruments, so an account that has it gets stocks only of its cash and of what it holds.
 #pragma once
 
 #include <map>
@@ -38,6 +38,12 @@ public:
     // With the orders that gateways have reported, and at the best of any doubt.
     [[nodiscard]] BuyingPower resting_power(AccountId id) const;
 
+    // These two are in closings_cash.cpp. Whether gateways could spend cash that the account would
+    // lack without this amount.
+    [[nodiscard]] bool has_lent(AccountId id, Money amount) const;
+    // If so, it takes that back, and lends none for a while.
+    bool recall_for_withdrawal(Instant now, AccountId id, Money amount);
+
 private:
     // With all that is granted.
     struct GrantedPower {
@@ -49,8 +55,12 @@ private:
         std::optional<GrantedPower> granted;
         std::optional<BuyingPower> resting;
         std::optional<bool> has_prices;
+        std::optional<double> idle_cash;
+        bool wants_cash = false;
     };
 
+    // For another look at a whole account.
+    [[nodiscard]] bool has_time() const;
     [[nodiscard]] ClientTerms terms_of(const ClosingKey& key) const;
     // With what rests for sure.
     [[nodiscard]] bool knows_all_of(AccountId id) const;
@@ -72,8 +82,24 @@ private:
     void serve(Instant now, Session& session, const ClosingUsage& usage, Powers& powers);
     void grant(Session& session, Quantity quantity, ClosingGrant grant);
     bool answer(Session& session, const ClosingUsage& usage);
-    void answer_by_power(Instant now, Session& session, const ClosingUsage& usage, Powers& powers);
-    void stock(Session& session, const ClosingUsage& usage, Quantity asked);
+    // False if it lacks what stocks may hold.
+    bool answer_by_power(Instant now, Session& session, const ClosingUsage& usage, Powers& powers);
+    void stock(Session& session, const ClosingUsage& usage, Quantity left);
+    // What its buys would pay for one unit each. Empty if that is unknown.
+    [[nodiscard]] std::optional<double> cost_of(const ClosingStake& stake, Seat seat) const;
+    [[nodiscard]] Quantity left_to_close(const ClosingKey& key) const;
+
+    // These six are in closings_cash.cpp.
+    [[nodiscard]] bool has_cash_out(AccountId id) const;
+    // What no order or stock has a claim on. Empty if that is unknown, or if prices bear on it.
+    [[nodiscard]] std::optional<double> idle_cash(AccountId id) const;
+    double count_idle_cash(AccountId id);  // As a part of the turn's work. Zero if there is none.
+    Quantity lots_for_idle_cash(const ClosingKey& key, double price, Powers& powers);
+    void stock_cash(Instant now, Session& session, AccountId id);
+    void take_back_cash(AccountId id);
+
+    // An order waits for lots that stocks may hold.
+    void recall_for(Instant now, const ClosingKey& key);
     bool take_back_stocks(const ClosingKey& key, ClosingGrant word);
     // Empty while rights are out that no open order is known to hold.
     [[nodiscard]] std::optional<Excess> excess_in(const ClosingKey& key) const;

@@ -63,6 +63,7 @@ struct Session {
         std::optional<Bid> bid;  // Unknown if an earlier leader has granted them.
     };
     std::map<ClosingKey, Cost> costs;
+    std::map<AccountId, Quantity> cash_stocks;  // What each was last brought up to.
     TermsOutbox terms;
     // It approves by no older terms, and its lots under these are known.
     std::uint64_t terms_counted = 0;
