@@ -36,6 +36,8 @@ which had moved since its cover was judged. That is within what cover is documen
 
 ## What is left
 
-- No order is answered by its gateway alone. Cover could be stocked, as the right to trade is.
+- No order is answered by its gateway alone, and neither the wait nor a shard's rate has been timed. Cover could be stocked, as the right to trade is.
+- No planted bug shows the need for the guard on cover that takes room, or for its wait. Without the guard 200 seeds passed, as a stop or an unheard move also voids cover.
 - Only the seeds are audited. `bench` has no own model.
 - The seeds don't check that deficits are found under arrays. `UnderAClearer` has one case.
+- No seed moves accounts under arrays. With that switched on for a trial, 120 passed.

@@ -71,8 +71,6 @@ million that had room, and `peak` denied 1,165. The four cores were too crowded 
 
 ## What is left
 
-- The ledger counts an ended gateway's open legs [one by one](bugs/adopted-spread-counts-by-legs.md).
-- A net price far from the market can give a leg a share below zero, at which a simulated exchange fills it.
 - A sixteenth spread on top of fifteen is over by 22 of 3,000. That is within the 1% that the ledger leaves unproved, so it is refused and not blocked.
 - Credit limits count each leg alone.
 - A spread cannot be amended.

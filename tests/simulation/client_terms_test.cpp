@@ -137,6 +137,19 @@ protected:
     const AccountId client = add_account(blueprint.firm, 100'000);
 };
 
+// Its 100,000 pay for 600 ALFA or for 600 DELTA, but not for both.
+TEST_F(Client, KnownIssueASpreadBeyondItsBuyingPowerIsBlocked) {
+    blueprint.settings.topology.exchanges = 1;
+    start();
+    set({{margin, term::cash}});
+    const auto legs =
+        cluster().gateway(0).send_spread({buy(600), order(client, 600, delta)}, price_near(175));
+    world().run_for(1s);
+    const Verdict verdict = legs.back()->answer.value_or(Answer{}).verdict;
+    support::known_issue("spread-beyond-buying-power", static_cast<int>(verdict),
+                         {.right = raw(Verdict::block), .wrong = raw(Verdict::refuse_unavailable)});
+}
+
 TEST_F(Client, ACashAccountBuysWhatItCanPayForAndIsNeverShort) {
     start();
     set({{margin, term::cash}});

@@ -259,15 +259,60 @@ TEST_F(Spreads, ADeadGatewaysSpreadIsNoDeficitAndFillsWhole) {
     cluster().apply(Fault::start, gateway_node(0));
 }
 
-TEST_F(Spreads, KnownIssueADeadGatewaysSpreadTakesNoMoreRoom) {
+// Ten spreads need 1,892 of the 3,000, and each share that is bought 15.
+TEST_F(Spreads, ADeadGatewaysSpreadTakesNoMoreRoomUnderAnyLeader) {
     start();
-    ASSERT_EQ(verdict(pair(small, 4), debit), Reason::none);
+    ASSERT_EQ(verdict(pair(small, 10), debit), Reason::none);
+    world().run_for(100ms);
+    const NodeId leader = cluster().leader(blueprint.settings.topology.shard_of(small));
+    for (const NodeId node : {gateway_node(0), leader}) {
+        cluster().apply(Fault::kill, node);
+        world().run_for(5s);
+        EXPECT_NEAR(to_double(detail(small).row.exposure), 1892, 1);
+        EXPECT_NE(reason(1, order(small, 76, acme), 500ms), Reason::none);
+        const Ticket& fits = ask(1, order(small, 70, acme), 500ms);
+        ASSERT_TRUE(fits.approved());
+        cluster().gateway(1).cancel(answer_of(&fits).token);
+        cluster().apply(Fault::start, node);
+    }
+}
+
+TEST_F(Spreads, ADeadGatewaysOrdersAreNotNettedOnceItsSpreadHasFilled) {
+    const AccountId trader = add_account(blueprint.firm, 30'000);
+    start();
+    std::vector<Order> legs = pair(trader, 10);
+    for (Order& leg : legs) {
+        ASSERT_EQ(reason(0, leg, 500ms), Reason::none);
+        leg.venue_data = venue::fill_after(6'000'000, 10);
+    }
+    ASSERT_EQ(verdict(legs, debit), Reason::none);
     world().run_for(100ms);
     cluster().apply(Fault::kill, gateway_node(0));
-    world().run_for(5s);
-    const bool passes = reason(1, sale(small, 1, acme), 500ms) == Reason::none;
+    world().run_for(10s);
+    ASSERT_EQ(position(trader, call_100), 10);
+    EXPECT_GT(to_double(detail(trader).row.limit - detail(trader).row.exposure), 10'000);
+    EXPECT_NE(reason(1, sale(trader, 1700, acme), 500ms), Reason::none);
     cluster().apply(Fault::start, gateway_node(0));
-    support::known_issue("adopted-spread-counts-by-legs", passes, {.right = true, .wrong = false});
+}
+
+TEST_F(Spreads, ANetPriceFarFromTheMarketGivesNoLegAPriceBelowZero) {
+    start();
+    for (const double net : {25.0, -25.0}) {
+        ASSERT_EQ(verdict(pair(roomy, 1), price_near(net)), Reason::none);
+        EXPECT_EQ(answer_of(sent[0]).worst_price.micros - answer_of(sent[1]).worst_price.micros,
+                  price_near(net).micros);
+        for (const Ticket* leg : sent) EXPECT_GT(answer_of(leg).worst_price, Price{});
+    }
+    EXPECT_EQ(verdict({order(roomy, 1, call_100), order(roomy, 1, put_95)}, price_near(-1)),
+              Reason::invalid_order);
+}
+
+// As `headroom init` has it: two exchanges, and no instrument names one.
+TEST_F(Spreads, KnownIssueTwoOptionsOfOneStockTradeTogetherInADefaultCluster) {
+    blueprint.settings.topology.exchanges = Topology{}.exchanges;
+    start();
+    support::known_issue("legs-on-two-exchanges", verdict(pair(small, 1), debit) == Reason::none,
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(Spreads, AWithdrawalCancelsTheSpreadThatNoLongerFits) {

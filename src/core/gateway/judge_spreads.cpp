@@ -65,8 +65,13 @@ Reason Judge::share_out_price() {
     const ByLeg<Price> prices = shape->share_out(first.price, marks);
     if (first.price.is_fine() && shape->net_of({prices.data(), prices.size()}) != first.price)
         return Reason::off_tick;  // A leg from 1 up can't take the billionths.
-    for (std::size_t leg = 0; leg < prices.size(); ++leg)
+    for (std::size_t leg = 0; leg < prices.size(); ++leg) {
+        // As for a credit on legs that are all bought. Only a future can trade below zero.
+        if (to_double(prices[leg]) < -SpreadShape::share_min &&
+            (terms[leg].is_stock || legs_[leg].values))
+            return Reason::invalid_order;
         spread_->legs[leg].answer.worst_price = prices[leg];
+    }
     return Reason::none;
 }
 

@@ -48,11 +48,22 @@ double SpreadShape::gross_of(std::span<const double> values) const {
 ByLeg<Price> SpreadShape::share_out(Price net, std::span<const double> values) const {
     const double gross = gross_of(values);
     const double part = gross > 0 ? (to_double(net) - value_of(values)) / gross : 0;
-    ByLeg<Price> prices;
+    ByLeg<double> shares;
     for (std::size_t leg = 0; leg < weights_.size(); ++leg) {
-        const double way = weights_[leg] > 0 ? 1 : -1;
-        prices.push_back(price_near(values[leg] + way * part * std::abs(values[leg])));
+        const double value = values[leg];
+        const double share = value + (weights_[leg] > 0 ? part : -part) * std::abs(value);
+        shares.push_back(value < 0 ? share : std::max(share, std::min(value, share_min)));
     }
+    // What a leg can't give up, the other side's legs take on.
+    const double lacking = to_double(net) - value_of({shares.data(), shares.size()});
+    const auto takes_on = [&](Quantity weight) { return (weight > 0) == (lacking > 0); };
+    double takers = 0;
+    for (const Quantity weight : weights_)
+        takers += takes_on(weight) ? static_cast<double>(weight) : 0;
+    ByLeg<Price> prices;
+    for (std::size_t leg = 0; leg < weights_.size(); ++leg)
+        prices.push_back(
+            price_near(shares[leg] + (takes_on(weights_[leg]) ? lacking / takers : 0)));
     const std::int64_t unit = net.is_fine() ? 1 : 1000;  // In billionths.
     const auto add = [&](Price& price, std::int64_t units) {
         price = net.is_fine() ? price_of_billionths(price.billionths() + units)

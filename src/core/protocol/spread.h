@@ -45,6 +45,8 @@ constexpr bool suits_a_spread(const Handling& leg) {
 class SpreadShape {
 public:
     static constexpr Quantity weight_max = 100;
+    // More than rounding can take off a leg's share of the net price.
+    static constexpr double share_min = 0.02;
 
     struct Leg {
         Side side = Side::buy;
@@ -64,7 +66,8 @@ public:
     // These two are of one spread at the legs' `values`. In the second, no leg offsets another.
     [[nodiscard]] double value_of(std::span<const double> values) const;
     [[nodiscard]] double gross_of(std::span<const double> values) const;
-    // Prices that make exactly `net`. Each is off its value by about the same part of that.
+    // Prices that make exactly `net`. Each is off its value by about the same part of that, but
+    // goes below zero only if its value is there, or no leg is on the other side.
     [[nodiscard]] ByLeg<Price> share_out(Price net, std::span<const double> values) const;
 
 private:

@@ -101,6 +101,19 @@ Reason insist_on(Cluster& cluster, Terminal& gateway, const Order& order) {
     return reason;
 }
 
+// What the first frees must not pay for the second's price, as that can fill alone.
+void close_well_and_badly(Cluster& cluster, const Traders& traders, const AccountDetail& detail) {
+    for (const Position& held : detail.positions) {
+        const Side side = held.quantity > 0 ? Side::sell : Side::buy;
+        Order close = traders.plain_order(detail.row.account, held.instrument, side,
+                                          std::max<Quantity>(1, std::abs(held.quantity) / 2));
+        insist_on(cluster, cluster.gateway(0), close);
+        close.quantity = 1;
+        close.price = price_near(to_double(close.price) * (1 + 0.6 * sign_of(side)));
+        insist_on(cluster, cluster.gateway(1), close);
+    }
+}
+
 }  // namespace
 
 void set_clearer(Blueprint& blueprint, Clearer clearer) {
@@ -131,6 +144,7 @@ Result<> rush_under_a_clearer(Cluster& cluster, const Traders& traders, Random& 
             return failure("unusable_room: account {} has {:.2f}, and {} of instrument {} got '{}'",
                            raw(order.account), room, sure, raw(id), name_of(reason));
         }
+        close_well_and_badly(cluster, traders, detail);
         for (int round = 0; round < 8; ++round) {
             for (std::uint32_t gateway = 0; gateway < topology.gateways; ++gateway) {
                 order.quantity = std::max<Quantity>(1, 2 * sure >> random.below(6));

@@ -116,7 +116,7 @@ void Limits::value(Case& each) {
     Safety& safety = each.safety;
     safety.value(each.now,
                  {office_.books.reference(), each.book, safety.tried_run(),
-                  office_.settings.price_threshold},
+                  office_.settings.price_threshold, false, adopted_spreads_.of(each.id, each.book)},
                  marks_);
     const std::size_t holdings = safety.room.holdings() + 8;
     holdings_valued_ += holdings;
@@ -196,6 +196,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     settle_limit(each);
     if (safety.step == Step::pledged && safety.tried_run()) put_run_off(each, state.allocation);
     watch_deficit(each);
+    if (!model::has_groups(marks_.model.source)) adopted_spreads_.watch(now, id, book, inquests_);
     set_stop(each);
     set_ceiling(each);
     offer(each);

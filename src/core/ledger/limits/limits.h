@@ -11,7 +11,7 @@
 
 #include "ledger/account_state.h"
 #include "ledger/lending/allotments.h"
-#include "ledger/limits/inquests.h"
+#include "ledger/limits/adopted_spreads.h"
 #include "ledger/prices/blind_spots.h"
 #include "ledger/statements/sizing.h"
 
@@ -143,6 +143,7 @@ private:
     Lag lag_{office_.settings};
     Sheets sheets_{marks_};
     Inquests inquests_{office_, sessions_};
+    AdoptedSpreads adopted_spreads_;
     std::size_t holdings_valued_ = 0;
     std::ptrdiff_t holdings_left_ = PTRDIFF_MAX;  // A new leader values all that is in doubt.
 };

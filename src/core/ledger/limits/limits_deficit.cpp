@@ -145,6 +145,7 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     Safety& safety = state.safety;
     const AccountBook& book = office_.books.account(id);
     const Case each{now, id, book, safety, state.allocation};
+    adopted_spreads_.on_evidence(now, id, office_.books, evidence);
     if (safety.inquest_at == Instant{} || safety.step != Step::in_force || !marks_.are_fresh(now))
         return;
     inquests_.drop(id);

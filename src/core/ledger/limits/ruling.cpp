@@ -3,7 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <map>
 
-#include "protocol/spread.h"
+#include "ledger/limits/spread_losses.h"
 
 namespace headroom::ledger {
 namespace {
@@ -88,27 +88,11 @@ public:
     // Call it for each leg, oldest first. It gives the spread with its last, if all have come. No
     // token tells what a spread was charged, so nothing is proved of it while prices are excused.
     std::optional<Valued> add_leg(const RestingOrder& leg) {
-        const Handling place{.legs_before = leg.legs_before, .legs_after = leg.legs_after};
-        auto& legs = spreads_[{leg.token.incarnation, serial_of_leg(leg.token.serial, place, 0)}];
-        legs.push_back(&leg);
-        if (legs.size() != leg_count(place) || prices_ == Prices::excused) return std::nullopt;
-        model::Losses losses{};
-        double through = 0;
-        for (const RestingOrder* each : legs) {
-            const Contract& contract = basis_.reference.contract(each->instrument);
-            const Marks::Slot slot = marks_.underlyings().slot_of(each->instrument);
-            const double lots = sign_of(each->side) * each->quantity;
-            model::CellLosses cells{};
-            model::value_by_cell(marks_.live(each->instrument, contract), marks_.price(slot), lots,
-                                 cells);
-            const double value = cells[model::still];
-            through += lots * to_double(each->price) * contract.multiplier - value;
-            for (double& cell : cells) cell = value - cell;
-            cells.set_worst();
-            model::add(losses, cells, marks_.underlyings().cells(slot));
-        }
-        for (double& loss : losses)
-            loss = (1 - loss_rounding) * std::max(0.0, loss + std::max(through, 0.0));
+        const SpreadLegs* legs = spreads_.add(leg);
+        if (legs == nullptr || prices_ == Prices::excused) return std::nullopt;
+        model::Losses losses;
+        set_netted(*legs, basis_.reference, marks_, losses);
+        for (double& loss : losses) loss *= 1 - loss_rounding;
         return Valued{.order = &leg, .netted = std::make_shared<const model::Losses>(losses)};
     }
 
@@ -123,8 +107,7 @@ private:
     Marks& marks_;
     const Prices prices_;
     std::map<std::pair<InstrumentId, Side>, OneSide> sides_;
-    // By the token of the first leg.
-    std::map<std::pair<Incarnation, std::uint64_t>, std::vector<const RestingOrder*>> spreads_;
+    SpreadGatherer spreads_;
 };
 
 // What some orders lose together.
@@ -216,8 +199,7 @@ Ruling judge(const Basis& basis, Marks& marks, std::span<const RestingOrder> ord
         // Until a jump is over, nothing is known of what an order in it loses.
         if (grade_of(order->instrument, basis.reference, marks) == Grade::jump) continue;
         // Scenarios that stand for whole groups net no legs.
-        const bool nets = (order->legs_before != 0 || order->legs_after != 0) &&
-                          !model::has_groups(marks.model.source);
+        const bool nets = is_leg(*order) && !model::has_groups(marks.model.source);
         const auto each = nets ? valuer.add_leg(*order) : valuer.value(*order);
         if (each) load.add(valued.emplace_back(*each), 1);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/books/account_book.h"
+#include "ledger/limits/spread_losses.h"
 #include "model/underlyings.h"
 
 namespace headroom::ledger {
@@ -12,6 +13,7 @@ struct Basis {
     const records::RunCompleted* pending = nullptr;
     double threshold = 0;
     bool is_exact = false;  // Otherwise options are valued a little low, which is quicker.
+    std::span<const SpreadLegs> spreads;  // Among its adopted orders, as far as they are known.
 
     [[nodiscard]] const model::Outcome& outcome() const {
         return pending ? pending->outcome : book.outcome;

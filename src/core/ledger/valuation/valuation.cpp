@@ -406,6 +406,7 @@ struct AccountValuer {
         for (const Lot& lot : book.resting) {
             if (lot.seat == adopted_seat) add_adopted(lot, use);
         }
+        for (const SpreadLegs& legs : basis.spreads) net_legs(legs, basis.reference, marks, use);
         const bool has_cover = add_covered(use);
         if (unloaded != nullptr) unloaded->loaded = groups;
         spare(Part::open_orders, use);
