@@ -56,3 +56,9 @@ They took 226, 700 and 293 ms from the command to the last exchange's mark. 13,6
 
 Of twelve, 70 seeds caught six at first. A move takes a few ticks, so hardly a fill or a reclaim met its steps. Two moves in five now lose one kind of message for up to 400 ms, and a drill takes all of an account's room while it moves. Ten are now caught.
 The other two are a brief report that leaves out an account that has moved, and a home of the credit limits that takes statements from both sides of a move.
+
+## Found after that
+
+- With a step lost, a gateway could start, and have a fill, before an exchange had followed an earlier move. Look-ups took that move for over, and missed the fill (seed 700000074).
+- A deposed leader woke, and adopted a parcel that named a gateway which only its successor knew. It could not have saved that, but it crashed (seed 2700000436).
+- A tester's `kill account`, with a cluster file from before the account's shard was added, stopped nothing. A tool now learns of a shard from any row that names it.

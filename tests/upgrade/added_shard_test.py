@@ -86,6 +86,9 @@ class AddedShard(unittest.TestCase):
         self.cluster.command("kill firm --cluster old.toml")
         self.assertIn("kill_switch", self.answer("buy ANNA ACME 1"))
         self.cluster.command("revive firm")
+        self.cluster.command("kill account ANNA --cluster old.toml")
+        self.assertIn("kill_switch", self.answer("buy ANNA ACME 1"))
+        self.cluster.command("revive account ANNA")
 
         self.cluster.command("move-accounts --to 1 ANNA")
         self.cluster.run("down")

@@ -18,6 +18,17 @@ Result<> Aftermath::apply(Bytes entry) {
             sealed_ = sealed_ || record.incarnation == incarnation_;
         } else if constexpr (std::is_same_v<Record, Command>) {
             if (record.kind == CommandKind::retire_exchange) on_retired(record.target);
+        } else if constexpr (std::is_same_v<Record, records::EventsPassed>) {
+            // The move may be older than the incarnation. The giver has left out repeated fills.
+            for (const DropEvent& event : record.events) {
+                if (event.token.incarnation != incarnation_) continue;
+                if (event.kind != DropKind::fill) {
+                    on_event(record.exchange, event);
+                    continue;
+                }
+                exchanges_by_instrument_[event.instrument] = record.exchange;
+                on_fill(event);
+            }
         } else if constexpr (std::is_same_v<Record, records::Dropped>) {
             for (const DropEvent& event : record.events) {
                 if (event.token.incarnation == incarnation_) on_event(record.exchange, event);

@@ -140,6 +140,7 @@ Result<Buffer> Splicer::splice(Bytes entry) {
         } else if constexpr (std::is_same_v<Record, Dropped>) {
             if (has_account_) put_record(out, numbered(record, leg));
         } else if constexpr (std::is_same_v<Record, EventsPassed>) {
+            if (leg == 0) put_record(out, record);
             if (has_account_ && leg != 0)
                 put_record(out,
                            numbered({record.exchange, record.events, 1, record.wall_ns}, leg - 1));

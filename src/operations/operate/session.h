@@ -137,6 +137,8 @@ private:
     Result<runtime::Reply<ShardView>> ask(ShardQuery query, Duration timeout);
     std::optional<AccountView> ask_name(const AccountQuery& query, Duration timeout);
     Result<> learn(ShardView& view);
+    void learn_shards(std::uint32_t count);
+    void learn_rows(std::span<const Placed> rows);
     Result<> learn_ids(std::uint32_t shard, std::uint64_t id, Duration timeout);
     Result<> fill_gaps(std::uint32_t shard);
     Result<> read_departures(journal::Sieve sieve);

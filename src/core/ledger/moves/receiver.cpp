@@ -1,11 +1,20 @@
 #include "ledger/moves/receiver.h"
 
+#include "ledger/books/parcel.h"
 #include "ledger/moves/grounds.h"
 
 namespace headroom::ledger {
 namespace {
 constexpr Duration progress_interval = 20ms;
+
+// A leader that has been deposed unawares may lack a gateway that its successor told the giver of.
+bool can_adopt(const Books& books, Bytes bytes) {
+    const auto parcel = wire::decode<Parcel>(bytes);
+    return parcel && std::ranges::all_of(parcel->seats, [&](Incarnation each) {
+               return each == Incarnation{} || books.seat_of(each);
+           });
 }
+}  // namespace
 
 MoveReply Receiver::begin(Instant now, const MoveRequest& request, bool is_stormy) {
     const Books& books = office_.books;
@@ -58,7 +67,8 @@ void Receiver::on_delivery(Instant now, NodeId from, const Delivery& delivery) {
         return delivery.number == moves.arrivals_expected && !moves.arrival.empty();
     };
     if (is_current() && moves.expects_any()) {
-        if (!delivery.parcel.empty()) adoption_ = {delivery.number, delivery.parcel};
+        if (can_adopt(office_.books, delivery.parcel))
+            adoption_ = {delivery.number, delivery.parcel};
         if (!delivery.refusal.empty())
             office_.commit(records::ArrivalCalledOff{refusal_ = delivery.refusal});
         return;
