@@ -294,18 +294,20 @@ Result<operate::MovePlan> plan_move(Session& session, const OperateArguments& ar
 
 Result<int> run_move(Session& session, OperateArguments& arguments) {
     sign(session, arguments);
-    const operate::MoveOrder order{arguments.fields["who"], arguments.fields["why"],
-                                   arguments.timeout(), [](const std::string& line) {
-                                       print(line + "\n");
-                                       std::fflush(stdout);
-                                   }};
-    return plan_move(session, arguments)
-        .and_then([&](const auto& plan) { return operate::move_accounts(session, plan, order); })
-        .map([&](std::size_t moved) {
-            return moved != 0
-                       ? 0
-                       : print(fmt::format("nothing needs to move to shard {}\n", arguments.shard));
-        });
+    operate::MoveOrder order{arguments.fields["who"], arguments.fields["why"], arguments.timeout(),
+                             [](const std::string& line) {
+                                 print(line + "\n");
+                                 std::fflush(stdout);
+                             }};
+    const auto moved = plan_move(session, arguments).and_then([&](const auto& plan) {
+        return operate::move_accounts(session, plan, order);
+    });
+    if (moved == 0U)
+        return print(fmt::format("nothing needs to move to shard {}\n", arguments.shard));
+    if (moved) return 0;
+    if (!order.may_have_moved) return tl::unexpected(moved.error());
+    fmt::print(stderr, "{}\n", moved.error());
+    return 4;
 }
 
 void add_move(Builder& builder) {

@@ -74,6 +74,7 @@ class AddedShard(unittest.TestCase):
                       self.cluster.run(f"move-accounts --to 2 ANNA CLEO {NOTES}"))
         self.assertIn("nothing needs to move",
                       self.cluster.run(f"move-accounts --to 2 ANNA CLEO {NOTES}"))
+        self.assertIn("moved 2 of shard 0's accounts to shard 2", self.cluster.run("actions"))
         self.fill(500, 1500)
         self.assertIn("block", self.answer("buy ANNA ACME 3000"))
         self.assertIn("order_too_large", self.answer("sell ANNA ACME 3501"))

@@ -54,10 +54,11 @@ Result<MoveReply> try_move(Session& session, MoveRequest request, Instant deadli
     }
 }
 
-Result<> make_move(Session& session, MoveRequest& request, Duration patience) {
-    for (const Instant deadline = runtime::now() + patience;;) {
+Result<> make_move(Session& session, MoveRequest& request, MoveOrder& order) {
+    for (const Instant deadline = runtime::now() + order.patience;;) {
         session.repair();
         const auto reply = try_move(session, request, deadline);
+        order.may_have_moved |= !reply || reply->state != MoveState::refused;
         if (!reply) return tl::unexpected(reply.error());
         if (reply->state == MoveState::done) return {};
         if (reply->state != MoveState::refused) {
@@ -72,6 +73,19 @@ Result<> make_move(Session& session, MoveRequest& request, Duration patience) {
             std::this_thread::sleep_for(rest_after_refusal);
         }
     }
+}
+
+// For the list of operators' actions. The receiver's journal has the move in any case.
+void note_move(Session& session, const MoveRequest& move) {
+    session.submit({.command = {.id = session.client().loop().random(),
+                                .kind = CommandKind::note,
+                                .scope = Scope::firm,
+                                .desk = fmt::format("moved {} of shard {}'s accounts to shard {}",
+                                                    move.accounts.size(), move.giver, move.shard),
+                                .who = move.who,
+                                .why = move.why,
+                                .wall_ns = runtime::wall_ns()}},
+                   2s);
 }
 
 }  // namespace
@@ -99,7 +113,7 @@ Result<MovePlan> plan_fair_share(Session& session, std::uint32_t receiver, Durat
     return plan;
 }
 
-Result<std::size_t> move_accounts(Session& session, const MovePlan& plan, const MoveOrder& order) {
+Result<std::size_t> move_accounts(Session& session, const MovePlan& plan, MoveOrder& order) {
     const auto ready = config::check_may_command(session.file())
                            .and_then([&] { return check_receiver(session, plan.receiver); })
                            .and_then([&] { return check_all_know(session, plan.receiver); })
@@ -118,12 +132,13 @@ Result<std::size_t> move_accounts(Session& session, const MovePlan& plan, const 
             MoveRequest request{plan.receiver, giver,    0, {some.begin(), some.end()},
                                 order.who,     order.why};
             const Instant start = runtime::now();
-            if (auto made = make_move(session, request, order.patience); !made)
+            if (auto made = make_move(session, request, order); !made)
                 return failure("{} of {} have moved: {}", moved, plan.accounts.size(),
                                made.error());
             moved += most = request.accounts.size();
             order.report(fmt::format("moved {} from shard {} to shard {} in {} ms", most, giver,
                                      plan.receiver, (runtime::now() - start) / 1ms));
+            note_move(session, request);
         }
     }
     return moved;

@@ -39,7 +39,7 @@ MoveReply Receiver::begin(Instant now, const MoveRequest& request, bool is_storm
     due_ = now;
     office_.commit(records::ArrivalExpected{request.giver, std::move(lacking), request.who,
                                             request.why, office_.host.wall_ns()});
-    return {.state = MoveState::begun};
+    return {.state = MoveState::begun, .cause = fmt::format("shard {}", request.giver)};
 }
 
 void Receiver::on_request(Instant now, NodeId from, const MoveRequest& request, bool is_stormy) {
