@@ -1,5 +1,5 @@
 # A look-up missed the fill of a moved account's order
 
-**Open, and not traced.** `headroom simulate --seed 700000074` at 544c9492 fails as `wrong_look_up`. It was one of 144 seeds that both move accounts and have client terms.
+**Fixed.** Seed 700000074 failed as `wrong_look_up`: an ended gateway's order had filled one lot, and the look-up answered none.
 
-**Seen.** An ended gateway's order had filled one lot, and the look-up answered none. The audit of the books had passed.
+The gateway had started after the move, so the look-up read only the receiver's journal. But the exchange had yet to switch, and the fill was among the events that the giver passed on. Look-ups now count those too.
