@@ -315,7 +315,7 @@ void add_play(Commands& commands) {
                 });
             });
         });
-    command.add_option("node", flags->node, "gateway:N, exchange:N or feed:0")->required();
+    command.add_option("node", flags->node, "gateway:N, exchange:N or feed:N")->required();
     add_remote_flags(command, *flags);
     command
         .add_option("--linger", flags->how.linger_s, "Seconds to stay after the end, for settle")

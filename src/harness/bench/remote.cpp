@@ -76,8 +76,10 @@ Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how)
     std::erase(others, how.cpu);
     Floor floor(stage);
     if (board.start_ns == 0) {
+        // Both feeds play the first one's schedule.
+        const NodeId player = node.role == Role::feed ? NodeId{Role::feed, 0} : node;
         const auto prepared =
-            prepare(options.source, &stage, [&](NodeId each) { return each == node; });
+            prepare(options.source, &stage, [&](NodeId each) { return each == player; });
         if (!prepared) return tl::unexpected(prepared.error());
         if (node.role == Role::gateway && how.floor_s > 0) {
             run_on(others);
