@@ -29,3 +29,24 @@ This is a model's review from reading the commits and the code at 140a8d19, with
 | Six planted bugs are caught by scripts, and not by seeds (10066c77, c419e390, 98c7092c, 365b91c5, 1fbdca7b). | Sound | Each must still fail with its named message. That shows that the checks can see such a bug, but not that the seeds reach it. Measure how many seeds catch each. |
 | Some tests skip on a slow host, or without root or namespaces (64c7999e, for the first). | Sound, with a small gap | Other `Closes` tests fail if a close is never doubted. `BriefDoubts` should still skip only if `gain_wait` has really passed, and otherwise fail. |
 | CI compresses debugging data, and deletes each sanitizer's build (da0b1229). | Not loosened | The same tests run under both sanitizers. The cause of the link failure before it is not on record. |
+
+## From 790a6f83 to 60785638
+
+A second model's review, from reading every changed or removed line under `tests`, `spec` and `src/harness`. It built none of these tests, and ran none. No test file was deleted, and `src/harness/workload` is unchanged.
+
+| Check, with commit | Verdict | Why, and what is still to do |
+| --- | --- | --- |
+| The keepers' bound counts files, and no longer compares peaks (1fc397e2). | Old check wrong; new one as strict | The peaks showed the phase of the checkpoints. Now no file may be seen in three lives or pass two segments, and the keeper must have dropped all up to the older checkpoint. Standbys that stopped saving would fail the first rule. |
+| Two `UnbookedFill` and four `LesserDoubt` scenarios move ALFA's sector too (b15951a4). | Sound; follows a changed rule | Their assertions stand. `UnbookedFill` still needs the hidden loss: without it the orders need at most 960 and 1,140 of 1,300, even at the earlier price. `LesserDoubt` no longer says that a lone rise adds nothing to a later order, as it now does add. `LoneLeap` holds that. |
+| Two `BadPrint` charges rise from 1.2 and 4.8 to 12 (b15951a4). | Sound; follows a changed rule | They are as exact as before, and the manual states the charge. The first bid now pays more than the 10 that it can lose. |
+| `IsKeptThoughItIsInDoubt` asserts a loss of 0, and not that the account may trade (59ed3395). | Old check outdated; new one a little looser | A doubted loss now makes an account close-only, so its last assertion no longer shows what the confirmation did. The loss of 1,700 still does. Assert the state before the confirmation too. |
+| The bench keeps risk workers off machines with busy links (ad5bb1a7). | **Easier setting** | It applies only on several machines. The manual asks the same of users, and the journal says that the gain is the bench's own. A comparison with an older release is fair only if both get one placement. |
+| `unopened_account_trades` is caught by a script, and no longer by seeds (ad0c21df). | **Loosened** | The seeds seldom reach that state now, so they would miss its like. Give them a drill that does. |
+| `express_word_for_all` starts at seed 250, and `unguarded` counts as a catch (cab1ec9f). | **Loosened a little** | Its seeds were chosen after the fact. Record how many of 2,000 catch it. |
+| The audit follows accounts between shards (6b900472). | Same for accounts that stay; blind spots for the others | For a lease term after a move it allows the giver's terms, even once a stricter command is in force on the receiver. An outage of either shard excuses a late fill. The seeds never judge `disowned` for an account that has moved. |
+| Seeds from 2,600,000,000 to 3,500,000,000 now play cash or arrays. | Not loosened; a blind spot | No test used them before. Under arrays the audit judges neither `undercharge`, `late_reaction` nor credit limits, as its page says. |
+| A seed ends with a retired exchange's events unconfirmed, and `skip_audit` is gone (081aa487). | Stricter | That exchange must have no open order. An added exchange's reports must now be confirmed, and one more scenario is audited. |
+| Two `OwnGuard` tests and an assertion of `QuietNames` went with the smaller guess of a gap (a024269a). | Sound | The guess that came back is larger, and the scenario now expects the refusal sooner. |
+| FIX tests no longer expect MinQty, pegs, `18=G`, `111=0` or seven decimals to be refused (66906ba0, 0ea0d356). | Sound | Those are features now. Other values take their places, and `unlisted_tag_passes` guards the venue's list. |
+| Tests of known issues became plain ones: halted names, lone leaps, discounts, a doubted daily loss and adopted spreads. | Stricter | Each asserts the right value. The games of lone prints are extra, and leave out the orders that the manual spares. |
+| The spare relay's pings, a snapshot's prices, `Till`'s places and a basket's grants. | Sound | The first bound fell from 51 to 17. The second keeps the snapshot as large. The last counts only grants of lots, since cash is now granted too. |
