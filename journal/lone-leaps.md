@@ -1,5 +1,7 @@
 # Orders at a small print
 
+**This was built, and [taken out again](#why-it-was-taken-out).** The rest describes [the patch](../experiments/lone_leaps.patch).
+
 ## The problem
 
 A false print of under two scan ranges priced every new order in its name. At a print of 111, a bid that needed 2,300 at the true 100 passed on 1,500, and a put was cheaper to write. A dead gateway's bid that needed 20,800 held 12,600.
@@ -43,6 +45,15 @@ Valid orders missed per million in `experiment_storms --rate 100000 --accounts 2
 An earlier form of the rule changed nothing in the shapes `gap`, `name`, `sector` and `second-leg`, nor on the day of seed 9603.
 
 Six scenarios had a bid pass at its plain charge after ALFA alone had leapt. They now move its sector with it, and assert what they did. Two asserted the print's margin for a bid at a low jump, and now assert the earlier price's.
+
+## Why it was taken out
+
+The outside check of the promises found 2,100 orders overcharged in one run. Two of that firm's four stocks had fallen 5% together, which is no lone leap. Eleven seconds later, after faults of leaders and a pause of the feed, one of the two began to count as lone.
+For the rest of the run, 52 s, a sale of it paid 3,000 a lot where it could lose 1,900. Why the verdict changed is not traced. It rests on how many leaps a node counts within one second, which a successor or a resumed feed can change.
+
+One of the 2,100 came after a lone step in a volatility, and so followed the rule. The check would have to learn that case.
+
+Before it returns, the verdict should be made once and noted with the stay, and the seeds should fail if a market's gap is ever charged as lone.
 
 ## What is left
 

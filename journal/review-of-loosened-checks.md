@@ -33,6 +33,7 @@ This is a model's review from reading the commits and the code at 140a8d19, with
 ## From 790a6f83 to 60785638
 
 A second model's review, from reading every changed or removed line under `tests`, `spec` and `src/harness`. It built none of these tests, and ran none. No test file was deleted, and `src/harness/workload` is unchanged.
+b15951a4 was [undone afterwards](lone-leaps.md#why-it-was-taken-out), with its changes to tests.
 
 | Check, with commit | Verdict | Why, and what is still to do |
 | --- | --- | --- |

@@ -5,7 +5,9 @@ Each case has a test in `KnownIssueOfRoom` that is expected to fail.
 | Case | What was considered, and why it is no fix |
 | --- | --- |
 | A print within a quarter of a range is believed. | It is the same input as an ordinary tick. Doubting every tick would hold every gain back for a minute. |
-| An order counts at a print of under two ranges that is [no lone leap](lone-leaps.md). | It is the same input as a real move of a market, which must cost no orders. |
+| A new order counts at a print of under two ranges. | Charging it at the worst of the span was built. It spared reduce-only orders, those no larger than a holding, and all while most names had moved, so a shock stalled nothing. But a real rise of 7% in one name then made each bid 47% dearer for a minute, and four scenarios refused sound accounts. Such an order fills at the real market unless the book is thin, so that was taken out. [Older orders](bugs/small-print-frees-open-order.md) are held. |
+| Such a print lets a dead gateway's order hold less. | Counting adopted orders at the worst of the span was built. But the books don't know which were open before the step, so a restart of a gateway stopped an account that had bid after a real rise. It needs each order's age in the exchanges' sums. |
+| A bid for a stock or a future at a low jump counts at the print. | Charging it at the price that was left was built, and passed [the games that show this](bugs/misprint-games-that-fail.md). But what a charge has beyond the mark counts in every scenario, so in a real crash a short would pay to buy back. Filled at its limit, such a bid loses no more than it was charged. Still open when the print ends, it counts at the market, as after any rally. |
 | The gain of a print of under one range offsets the loss of a real step that is in doubt too, or of a small move in its sector. | That is the same input as a hedge in a real step. Any [other loss](#a-loss-beside-a-print) counts. |
 | Prices gap while every relay is stalled. | [Only refusing](late-prices.md) holds the 5 ms, and that costs a fifth of all orders. Slides are covered. |
 | The close of a hedge passes a credit limit. | Only the ledger knows that the lots are a hedge. Charging every reduce-only order would stop a full group from closing. |

@@ -7,7 +7,7 @@
 **Cause.** Orders counted at the worst of a span only after a jump.
 
 **Fix.** At a sudden step, each open order that it would spare remembers the figure before, and holds what it needs there while the step is in doubt. An amend that chases the step, or adds lots, forgets it, as a new order would not have it. So no order comes to hold more than it did.
-New and adopted orders do the like after a [lone leap](../lone-leaps.md).
+[Doing the like for new and adopted orders](../room-that-stays-open.md) was built, and taken out again.
 
 **Test.** `LesserDoubt`, and `BadPrint.AFalseVolatilityFreesNoOpenOffer`.
 

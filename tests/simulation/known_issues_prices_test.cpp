@@ -29,13 +29,34 @@ TEST_F(KnownIssueOfRoom, APrintWithinAQuarterOfARangeMakesNoRoom) {
 }
 
 // At 100 the bid needs 2,300.
-TEST_F(KnownIssueOfRoom, APrintInAMarketThatIsInDoubtMakesNoNewOrderCheaper) {
+TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpMakesNoNewOrderCheaper) {
     const AccountId bidder = add_account(blueprint.firm, 1500);
     start();
-    cluster().market().move({bravo, corn, delta}, 0.95);
-    world().run_for(2s);
     print(alfa, 111, 100ms);
-    wrongly("print-in-a-doubted-market", insist(0, order(bidder, 100), 1s) != nullptr);
+    wrongly("small-print-prices-new-order", insist(0, order(bidder, 100), 1s) != nullptr);
+}
+
+// At 100 the bid counts as 1,800, though it can lose only 1,260 once it has filled.
+TEST_F(KnownIssueOfRoom, ABidAtALowJumpCountsAtThePriceThatWasLeft) {
+    const AccountId bidder = add_account(blueprint.firm, 1500);
+    start();
+    print(alfa, 70, 100ms);
+    wrongly("low-jump-prices-bid", insist(0, order(bidder, 150), 1s) != nullptr);
+}
+
+// At 90 the bid needs 20,800.
+TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpFreesNoAdoptedOrder) {
+    const AccountId bidder = add_account(blueprint.firm, 21'000);
+    start();
+    ASSERT_TRUE(ask(1, order(bidder, 1000), 200ms).approved());
+    print(alfa, 90, 100ms);
+    confirm(500ms);
+    cluster().apply(Fault::kill, gateway_node(1));
+    world().run_for(2s);
+    print(alfa, 105, 100ms);
+    const bool passes = comes_to_spend(bidder);
+    cluster().apply(Fault::start, gateway_node(1));
+    wrongly("small-print-frees-adopted-order", passes);
 }
 
 using GainOfAPrint = KnownIssueOfRoom;

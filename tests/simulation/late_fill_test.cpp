@@ -38,9 +38,6 @@ class UnbookedFill : public Scenario {
 protected:
     UnbookedFill() { blueprint.settings.topology.shards = 1; }
 
-    // ALFA's sector. An order would be charged for a leap of ALFA alone.
-    const Market::Underlyings metals{alfa, InstrumentId{1}};
-
     void buy_and_fall() {
         world().run_for(10ms);
         ASSERT_TRUE(insist(0, filling(order(tight, 50)), 100ms));
@@ -231,11 +228,11 @@ TEST_F(OvertakenFill, KeepsWhatItHadLostWhileItsOrderRested) {
 
 TEST_F(UnbookedFill, MayHaveBeenAtAPriceThatCameAfterItsExchangeFellSilent) {
     start();
-    cluster().market().move(metals, 0.85, 100ms);
+    cluster().market().move({alfa}, 0.85, 100ms);
     world().run_for(1s);
     cluster().tool().control(0, {.action = venue::ExchangeAction::stall_fills, .stall = 2s});
     world().run_for(100ms);
-    cluster().market().move(metals, 1 / 0.85, 100ms);
+    cluster().market().move({alfa}, 1 / 0.85, 100ms);
     world().run_for(200ms);
     buy_and_fall();
     EXPECT_FALSE(insist(1, order(tight, 30), 1s));
@@ -245,16 +242,16 @@ TEST_F(UnbookedFill, MayHaveBeenAtAPriceThatCameAfterItsExchangeFellSilent) {
 // The shard does not hear of the order at all.
 TEST_F(UnbookedFill, AnOrderMayBeAtAPriceThatCameAfterItsGatewayFellSilent) {
     start();
-    cluster().market().move(metals, 0.85, 100ms);
+    cluster().market().move({alfa}, 0.85, 100ms);
     world().run_for(1s);
     cluster().record(Fault::cut, gateway_node(0));
     for (std::uint32_t node = 0; node < 3; ++node)
         world().cut(gateway_node(0), {Role::ledger, node});
     world().run_for(300ms);
-    cluster().market().move(metals, 1 / 0.85, 50ms);
+    cluster().market().move({alfa}, 1 / 0.85, 50ms);
     world().run_for(100ms);
     EXPECT_EQ(reason(0, order(tight, 30)), Reason::none);
-    cluster().market().move(metals, 0.85, 50ms);
+    cluster().market().move({alfa}, 0.85, 50ms);
     world().run_for(120ms);
     EXPECT_FALSE(insist(1, order(tight, 65), 200ms));
     cluster().apply(Fault::heal, gateway_node(0));

@@ -20,11 +20,6 @@ protected:
         confirm(500ms);
         return bidder;
     }
-    // Its sector goes with it, so it is no lone leap.
-    void rise_to(double price) {
-        cluster().market().set(bravo, price_near(0.4 * price));
-        print(alfa, price, 100ms);
-    }
     static double from(double price) { return price * (1 + GetParam()); }
 };
 
@@ -36,12 +31,12 @@ TEST_P(LesserDoubt, FreesNoOpenOrder) {
     EXPECT_TRUE(comes_to_spend(bidder));
 }
 
-TEST_P(LesserDoubt, OfASectorAddsNothingToAnOrderThatCameAfterIt) {
+TEST_P(LesserDoubt, AddsNothingToAnOrderThatCameAfterIt) {
     const AccountId bidder = add_account(blueprint.firm, 19'500);
     start();
-    rise_to(from(100) - 1);
+    print(alfa, from(100) - 1, 100ms);
     ASSERT_TRUE(insist(0, order(bidder, 1000), 200ms));
-    rise_to(from(100));
+    print(alfa, from(100), 100ms);
     EXPECT_TRUE(comes_to_spend(bidder));
 }
 
@@ -50,7 +45,7 @@ TEST_P(LesserDoubt, NorToOneThatIsAmendedToFollowIt) {
     start();
     const Ticket& bid = ask(0, order(bidder, 1000), 200ms);
     ASSERT_TRUE(bid.approved());
-    rise_to(from(100));
+    print(alfa, from(100), 100ms);
     const Ticket& amend = cluster().gateway(0).amend(bid, order(bidder, 1000), 200ms);
     world().run_for(1s);
     ASSERT_TRUE(amend.approved());

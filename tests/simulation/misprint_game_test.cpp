@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 
 #include "model/figures.h"
-#include "model/leap_count.h"
 #include "model/models.h"
 #include "protocol/confirmation.h"
 #include "protocol/threshold.h"
@@ -60,10 +59,6 @@ public:
 
     [[nodiscard]] OpenOrders open() const { return books_.open_during(now(), now()); }
     [[nodiscard]] std::size_t fills() const { return books_.traded_by(now()).size(); }
-    [[nodiscard]] bool holds_any(auto is_such) const {
-        const Book all = book();
-        return std::ranges::any_of(all.held, [&](const auto& each) { return is_such(each.first); });
-    }
 
     struct Worth {
         double equity = 0;
@@ -141,13 +136,8 @@ private:
 
 class Game {
 public:
-    // With `are_prints_lone`, nothing else is in doubt at a print, and orders go on in its name.
-    Game(std::uint64_t seed, Tally& tally, bool are_prints_lone = false)
-        : are_prints_lone_(are_prints_lone),
-          random_(seed),
-          tally_(tally),
-          cluster_(seed, blueprint_),
-          traders_(cluster_, 0) {}
+    Game(std::uint64_t seed, Tally& tally)
+        : random_(seed), tally_(tally), cluster_(seed, blueprint_), traders_(cluster_, 0) {}
 
     void play() {
         ASSERT_TRUE(cluster_.wait_until_ready());
@@ -218,10 +208,6 @@ private:
     // doubts of different names offset each other, so those of the others are confirmed first.
     void misprint(InstrumentId id) {
         if (unconfirmed_.size() > unconfirmed_.count(id)) confirm();
-        if (are_prints_lone_) {
-            confirm();
-            world().run_for(model::LeapCount::moment);
-        }
         const Price print = step_from_truth(id, std::exp(random_.between(-1.3, 1.6)));
         const auto is_within = [&](const Prices& prices, float ranges) {
             return model::Scale::of(contract(id))
@@ -243,25 +229,18 @@ private:
         const bool is_jump = std::ranges::none_of(
             believed_, [&](const Prices& each) { return is_within(each, model::jump_ranges); });
         if (!is_jump || is_disputed) believed_.emplace_back(true_)[raw(id)] = print;
-        if (are_prints_lone_) lone_print_ = contract(id).underlying;
-        if (!is_jump && !is_disputed && !are_prints_lone_) keep_orders_off(contract(id).underlying);
-        // A passive bid counts no higher than a low print.
-        if (id == lone_print_ && print < true_[raw(id)]) cancel_orders_on(id);
+        if (!is_jump && !is_disputed) keep_orders_off(contract(id).underlying);
         show(print);
         is_misprinted_ = true;
         act(10 + random_.below(20));
         is_misprinted_ = false;
         priced_at_print_.reset();
-        lone_print_.reset();
         show(price_near(figure(id, true_)));
         unconfirmed_.insert(id);
     }
 
     void keep_orders_off(InstrumentId underlying) {
         priced_at_print_ = underlying;
-        cancel_orders_on(underlying);
-    }
-    void cancel_orders_on(InstrumentId underlying) {
         for (const auto& [token, order] : truth_.open()) {
             if (contract(order.instrument).underlying == underlying)
                 cluster_.gateway(gateway_of(token.incarnation)).cancel(token);
@@ -297,32 +276,14 @@ private:
         EXPECT_LE(truth_.at(true_, {}, true).excess(), rounding) << "false cash" << when();
     }
 
-    // These may count at a lone print: closes, orders against a holding or an adopted order, and
-    // bids at a low one.
-    [[nodiscard]] bool is_spared(const Order& order) const {
-        const InstrumentId name = contract(order.instrument).underlying;
-        if (name != lone_print_) return false;
-        if (order.closes) return true;
-        if (order.instrument != name) return false;
-        if (order.side == Side::buy && order.price < true_[raw(name)]) return true;
-        const auto is_on_it = [&](InstrumentId id) { return contract(id).underlying == name; };
-        return truth_.holds_any(is_on_it) ||
-               std::ranges::any_of(truth_.open(), [&](const auto& each) {
-                   return is_on_it(each.second.instrument);
-               });
-    }
-
     void send() {
-        InstrumentId id{random_.below(true_.size())};
-        if (lone_print_ && contract(id).underlying != lone_print_ && random_.chance(0.5))
-            id = *lone_print_;
+        const InstrumentId id{random_.below(true_.size())};
         if (contract(id).underlying == priced_at_print_) return;
         const auto lots = static_cast<Quantity>(std::pow(2000, random_.between(0.2, 1.0)));
         Order order = traders_.plain_order(game_account, id,
                                            random_.chance(0.5) ? Side::buy : Side::sell, lots);
         order.closes = random_.chance(0.2);
         if (random_.chance(0.5)) order.venue_data = venue::fill_after(0, lots);
-        if (is_spared(order)) return;
         judge(order, proposed, [&] { return &cluster_.gateway(any_gateway()).send(order, 50ms); });
     }
 
@@ -338,7 +299,6 @@ private:
             order.quantity = 1 + random_.below(2 * order.quantity);
             order.price = traders_.plain_order(game_account, order.instrument, order.side, 1).price;
         }
-        if (is_spared(order)) return;
         judge(order, token, [&] {
             return &cluster_.gateway(gateway_of(token.incarnation)).amend(old, order, 50ms);
         });
@@ -382,16 +342,6 @@ private:
         }
     }
 
-    // A refused order has been priced too. A bid for an option can't lose more than its price.
-    void judge_charge(const Order& order, const audit::Lot& lot, Money unit_charge) {
-        if (contract(order.instrument).underlying != lone_print_ || unit_charge <= covered_charge ||
-            (order.side == Side::buy && order.instrument != lone_print_))
-            return;
-        EXPECT_GE(to_double(unit_charge) * static_cast<double>(order.quantity),
-                  0.999 * truth_.loss(lot, true_))
-            << "false charge" << when();
-    }
-
     void judge(const Order& order, Token replaced, auto submit) {
         const audit::Lot lot{order.instrument, signed_quantity(order.side, order.quantity),
                              order.price};
@@ -425,7 +375,6 @@ private:
         tickets_[answer.token].paid =
             std::max(to_double(answer.token.unit_charge), tickets_.at(replaced).paid);
         const double use = least_credit(with);
-        if (replaced == proposed) judge_charge(order, lot, answer.token.unit_charge);
         world().run_for(60ms);
         if (!ticket.approved() || ticket.last_report == ReportKind::amend_rejected) return;
         ++tally_.approvals;
@@ -452,7 +401,6 @@ private:
         double paid = 0;  // The most that any of its tokens has named.
     };
 
-    const bool are_prints_lone_;
     Random random_;
     Tally& tally_;
     const Blueprint blueprint_ = draw_blueprint(random_);
@@ -464,7 +412,6 @@ private:
     std::set<InstrumentId> unconfirmed_;
     // Under a jump, an order counts at the price that is shown. So there is none on this.
     std::optional<InstrumentId> priced_at_print_;
-    std::optional<InstrumentId> lone_print_;
     bool is_misprinted_ = false;
     double credit_ = HUGE_VAL;
     std::map<Token, Approved> tickets_;
@@ -480,11 +427,6 @@ class MisprintGames : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(MisprintGames, GiveAndBlockOnlyByTheTruth) {
     Tally tally;
     Game(GetParam(), tally).play();
-}
-
-TEST_P(MisprintGames, ChargeOrdersAtALonePrintByTheTruth) {
-    Tally tally;
-    Game(GetParam(), tally, /*are_prints_lone=*/true).play();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MisprintGames,

@@ -12,7 +12,7 @@ TEST_F(BadPrint, ASaleIsChargedForThePriceThatHadLasted) {
     EXPECT_NEAR(charge(sale(roomy, 1), 100), 12, 0.01);
     EXPECT_NEAR(charge(sale(roomy, 1), 10), 102, 0.01);
     EXPECT_NEAR(charge(sale(roomy, 1, alfa_call), 5), call, 0.01 * call);
-    EXPECT_NEAR(charge(order(roomy, 1), 10), 12, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 10), 1.2, 0.01);
     world().run_for(gain_wait + 1s);
     EXPECT_NEAR(charge(sale(roomy, 1), 10), 1.2, 0.01);
 }
@@ -320,7 +320,7 @@ TEST_F(BadPrint, AfterTwoJumpsAnOrderPaysFromWhicheverPriceIsWorseForIt) {
         world().run_for(3s);
     }
     print(alfa, 40, 50ms);
-    EXPECT_NEAR(charge(order(roomy, 1), 40), 12, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 40), 4.8, 0.01);
 }
 
 // Up to the fill, this is the real crash below.

@@ -169,7 +169,6 @@ TEST_F(StalePrices, AFeedThatRestartsAtTheSamePricesLeavesNoAccountStopped) {
 
 TEST_F(StalePrices, AStartBeforeTheFeedCancelsNoOrder) {
     start();
-    cluster().market().move({InstrumentId{1}}, 1.07);  // A lone leap would be charged for.
     move_to(107);
     const Ticket& bid = ask(0, order(tight, 80), 100ms);
     ASSERT_TRUE(bid.approved());

@@ -164,7 +164,6 @@ TEST_F(UnseenOrders, NoneRestOnSlackThatACutOffGatewayDoesNotAllowFor) {
 TEST_F(UnseenOrders, BidsAtTheTopOfASpikeLoseWhenItComesBack) {
     start();
     cut_off_the_other_gateway(/*is_heard=*/true);
-    set(bravo, 44.4);  // A lone spike would be charged for.
     set(alfa, 111);
     world().run_for(10ms);
     ASSERT_GT(fill_up(), 330);

@@ -176,8 +176,6 @@ private:
         return {board_.mark_of(instrument), guess, contracts, spans};
     }
     [[nodiscard]] Quote quote_of(const Order& order, Basis basis, Priced& of_option) const;
-    [[nodiscard, gnu::noinline]] float loss_beside_leap(const Order& order, model::Mark mark,
-                                                        bool has_jumped) const;
     [[nodiscard]] std::optional<Money> price_amend(const Order& order, Answer& answer);
     [[nodiscard]] double market_value(const Order& order) const;
     [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;

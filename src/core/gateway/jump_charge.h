@@ -34,13 +34,6 @@ inline bool bears_discount(const model::Specification& specification, Side side,
 float unproved_within(const InstrumentLine& line, Side side, const model::RoughCells& losses,
                       MarkSpan span);
 
-// One of its figures has leapt without its market. A new order then counts as after a jump, unless
-// it only undoes what its account holds, whose room has taken the step already.
-inline bool is_lone(const Board& board, std::uint32_t shard, InstrumentId id) {
-    return board.spans.is_lone(shard, board.instruments[index_of(id)].underlying()) ||
-           board.spans.is_lone(shard, index_of(id));
-}
-
 // The mark counts with what the shard has told, so a jump shows before the shard has seen it.
 [[gnu::always_inline]] inline MarkSpan span_of(const Board& board, std::uint32_t shard,
                                                InstrumentId id,

@@ -166,18 +166,8 @@ void PriceGuard::find_leaps(std::span<const Price> prices, std::span<const Instr
         const model::Scale scale{specification.scan_range, specification.floor};
         const float from = mark(id).underlying;
         const auto to = static_cast<float>(to_double(prices[index_of(id)]));
-        if (scale.is_near(from, to, model::sudden_ranges)) continue;
-        leaps_.emplace(underlyings_.own_slot(id), from);
-        leap_count_.add(now_ - Instant{}, index_of(id));
-    }
-    // An order may chase the print before any shard has judged it.
-    if (!leaps_.empty() && leap_count_.are_few(underlyings_.snapshot().size())) {
-        for (const InstrumentId id : changed) {
-            if (!underlyings_.is_underlying(id) || !leaps_.contains(underlyings_.own_slot(id)))
-                continue;
-            for (std::uint32_t shard = 0; shard < board_.topology.shards; ++shard)
-                board_.spans.set_lone(shard, index_of(id), true);
-        }
+        if (!scale.is_near(from, to, model::sudden_ranges))
+            leaps_.emplace(underlyings_.own_slot(id), from);
     }
     if (leaps_.size() > std::max(market_names_min, underlyings_.snapshot().size() / 2))
         leaps_.clear();
@@ -215,7 +205,6 @@ void PriceGuard::on_span(std::uint32_t shard, const InstrumentSpan& told) {
     const InstrumentId id = told.instrument;
     const auto [before, was_disputed] = board_.spans.of(shard, index_of(id));
     board_.spans.tell(shard, index_of(id), told.span, told.is_disputed != 0);
-    board_.spans.set_lone(shard, index_of(id), told.is_lone != 0);
     const bool has_grown = told.span.low < before.low || told.span.high > before.high ||
                            (told.is_disputed != 0 && !was_disputed);
     if (has_grown && span_in(shard, id).is_jump()) doubted_.push_back(underlyings_.slot_of(id));
@@ -239,7 +228,6 @@ void PriceGuard::set_sheet(const Sheet& sheet) {
 }
 
 void PriceGuard::on_tick(Instant now) {
-    now_ = now;
     moments_.on_tick(now, edition_);
     large_sheets_.keep_losses(now);
     moments_.publish(now);

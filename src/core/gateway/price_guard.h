@@ -6,7 +6,6 @@
 
 #include "gateway/jump_charge.h"
 #include "gateway/large_sheets.h"
-#include "model/leap_count.h"
 
 namespace headroom::gateway {
 
@@ -65,9 +64,6 @@ public:
                                    float ranges = model::jump_ranges) const {
         return gateway::span_of(board_, board_.shard_of(account), id, specification, mark, ranges);
     }
-    [[nodiscard]] bool is_lone(AccountId account, InstrumentId id) const {
-        return gateway::is_lone(board_, board_.shard_of(account), id);
-    }
     [[nodiscard]] float guess(model::Underlyings::Slot slot) const {
         return read_shared(board_.moves.guesses[slot]);
     }
@@ -121,8 +117,6 @@ private:
     std::vector<model::Underlyings::Slot> doubted_;
     std::vector<InstrumentId> steps_;  // The underlyings that may have gapped in the last batch.
     Leaps leaps_;
-    model::LeapCount leap_count_;
-    Instant now_;
     LargeSheets large_sheets_;
 };
 

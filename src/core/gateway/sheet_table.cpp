@@ -198,19 +198,6 @@ std::optional<double> SheetTable::loss(AccountId account, const MoveTable& moves
     return loss;
 }
 
-double SheetTable::slope(AccountId account, std::uint32_t slot, bool of_fall) const {
-    constexpr std::uint32_t rows_searched_max = 4096;
-    const Line& line = lines_[raw(account)];
-    const std::uint32_t version = line.version.load(acquire);
-    const std::uint32_t count = line.count.load(acquire);
-    if (count > rows_searched_max) return 0;
-    double slope = 0;
-    for (const Sensitivity& row : std::span(line.rows.load(acquire), count)) {
-        if (read_shared(row.slot) == slot) slope += read_shared(of_fall ? row.fall : row.rise);
-    }
-    return version % 2 == 0 && line.version.load(acquire) == version ? slope : 0;
-}
-
 bool SheetTable::may_hold_swung(AccountId account, const MoveTable& moves,
                                 std::uint32_t swings) const {
     const Line& line = lines_[raw(account)];

@@ -35,9 +35,6 @@ public:
     // being replaced, or it is large and the agent has not kept that loss. Only for the check.
     [[nodiscard]] std::optional<double> loss(AccountId account, const MoveTable& moves,
                                              MoveTable::Look look, bool unshared) const;
-    // The most that the holdings lose for each unit that this underlying falls, or rises. Zero if
-    // that is unknown, or would take long to find.
-    [[nodiscard]] double slope(AccountId account, std::uint32_t slot, bool of_fall) const;
     // False if it is known that none of its options has had a large step after so many.
     [[nodiscard]] bool may_hold_swung(AccountId account, const MoveTable& moves,
                                       std::uint32_t swings) const;

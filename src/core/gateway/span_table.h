@@ -40,11 +40,6 @@ public:
                 cell.is_disputed.load(relaxed)};
     }
 
-    // It has leapt without its market, by that shard's word or since then.
-    [[nodiscard]] bool is_lone(std::uint32_t shard, std::uint32_t index) const {
-        return (heads_[index].lone_in.load(relaxed) >> shard & 1) != 0;
-    }
-
     // How much less than the model's value the feed last had an option at.
     [[nodiscard]] float discount(std::uint32_t index) const {
         return heads_[index].discount.load(relaxed);
@@ -64,7 +59,6 @@ public:
     void add(std::uint32_t index, float stated) {
         restate(index, stated);
         set_discount(index, 0);
-        heads_[index].lone_in.store(0, relaxed);
         if (Cell* cells = cells_of(heads_[index])) {
             for (Cell& cell : std::span(cells, shards_)) cell.is_told = false;
         }
@@ -72,10 +66,6 @@ public:
     void restate(std::uint32_t index, float stated) { heads_[index].stated.store(stated, relaxed); }
     void set_discount(std::uint32_t index, float discount) {
         heads_[index].discount.store(discount, relaxed);
-    }
-    void set_lone(std::uint32_t shard, std::uint32_t index, bool is_lone) {
-        const std::uint32_t others = heads_[index].lone_in.load(relaxed) & ~(1U << shard);
-        heads_[index].lone_in.store(others | std::uint32_t{is_lone} << shard, relaxed);
     }
     void tell(std::uint32_t shard, std::uint32_t index, FigureSpan span, bool is_disputed = false) {
         ++version_;
@@ -101,7 +91,6 @@ private:
         std::atomic<float> stated{0};
         std::atomic<std::uint32_t> cells_end{0};  // It has one for each shard, once any has spoken.
         std::atomic<float> discount{0};
-        std::atomic<std::uint32_t> lone_in{0};  // A bit for each shard.
     };
     struct Cell {
         std::atomic<float> lasted{0};

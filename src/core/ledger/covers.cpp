@@ -118,8 +118,8 @@ Quantity covered_lots(const AccountBook& book, const ClosingKey& key) {
     return lots;
 }
 
-// It also pays for as much as it is through the market, if that is where a second feed has it, a
-// lone leap has left it or a quiet name may have gone.
+// It also pays for as much as it is through the market, if that is where a second feed has it or a
+// quiet name may have gone.
 Bid at_worst(Bid bid, const ClosingKey& key, const Reference& reference, const Marks& marks) {
     const Quote now = Quote::of(key.instrument, reference.contract(key.instrument), marks.ticks());
     const auto allow_for = [&](const Quote& there) {
@@ -131,9 +131,6 @@ Bid at_worst(Bid bid, const ClosingKey& key, const Reference& reference, const M
     };
     for (const float estimate : marks.guesses.of(marks.underlyings().slot_of(key.instrument)))
         allow_for({now.contract, price_near(estimate)});
-    if (marks.doubts.is_lone(key.instrument) || marks.doubts.is_lone(now.contract.underlying))
-        for_each_corner(now, QuoteDoubt::of(key.instrument, now, marks.doubts, Grade::sudden),
-                        allow_for);
     const Doubts::Disputes& disputes = marks.doubts.disputes();
     if (const auto other = disputes.find(index_of(now.contract.underlying));
         other != disputes.end())

@@ -189,7 +189,7 @@ void DoubtWatch::alert(Instant now) {
     std::vector<InstrumentSpan> spans;
     marks_.doubts.list_spans(0, SIZE_MAX, Grade::jump, spans);
     std::vector<std::string> figures;
-    for (const auto& [id, span, is_disputed, is_lone] : spans) {
+    for (const auto& [id, span, is_disputed] : spans) {
         if (!reference.is_listed(id) || books.is_awaited(id)) continue;
         figures.push_back(
             fmt::format("{} ({} to {})", reference.instrument(id).symbol, span.low, span.high));

@@ -22,8 +22,7 @@ struct FigureSpan {
 struct InstrumentSpan {
     InstrumentId instrument{};
     FigureSpan span;
-    std::uint16_t is_disputed = 0;  // Two feeds disagree, so it counts however narrow it is.
-    std::uint16_t is_lone = 0;      // It has leapt without its market, so it counts for new orders.
+    std::uint32_t is_disputed = 0;  // Two feeds disagree, so it counts however narrow it is.
 };
 
 }  // namespace headroom

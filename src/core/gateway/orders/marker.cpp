@@ -97,20 +97,13 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
     if (is_option && order.is_option && order.lots != 0 &&
         !model::Scale{}.is_near(order.figure, lot.mark.volatility, model::sudden_ranges))
         on_left(place, order, {lot.mark.underlying, order.figure});
-    // Such an amend was charged like a new order.
-    const bool chases = side == Side::buy ? claim.price > order.price : claim.price < order.price;
-    const bool is_new_claim = chases || claim.lots > order.lots;
-    if (order.is_doubted && order.lots != 0 && is_new_claim) [[unlikely]]
-        left_.erase(place);
-    // By scenario an option's token keeps nothing that it has paid for a lone leap.
-    if (is_option && is_new_claim && !order.closes &&
-        prices_.is_lone(order.account, order.instrument)) [[unlikely]] {
-        const MarkSpan paid = prices_.span_of(order.account, order.instrument, lot.specification,
-                                              lot.mark, model::sudden_ranges);
-        for (const model::Mark end : {paid.low, paid.high}) on_left(place, order, end);
-    }
-    if (order.is_doubted) [[unlikely]]
+    if (order.is_doubted) [[unlikely]] {
+        // An amend was charged at the present mark, like a new order.
+        const bool chases =
+            side == Side::buy ? claim.price > order.price : claim.price < order.price;
+        if (order.lots != 0 && (chases || claim.lots > order.lots)) left_.erase(place);
         lot.span = with_left(place, order, lot.span);
+    }
     // A stock's token keeps its guess in every cell.
     const float guess = is_option ? prices_.guess(slot) : 0;
     if (bears_discount(lot.specification, side, order.closes))

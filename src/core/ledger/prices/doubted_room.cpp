@@ -301,14 +301,13 @@ MarginSwing MarginSwing::of(std::span<DoubtedLots> parts, const Marks& marks) {
 
 void DoubtedRoom::add_orders(InstrumentId id, const Quote& now, const Marks& marks,
                              const OrderLosses& losses_at) {
-    // They may have been approved with no regard to a lesser doubt of a whole market.
-    const auto counts = [&](InstrumentId each) {
-        return marks.doubts.is_lone(each) || marks.doubts.disputes().contains(index_of(each));
+    const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::wide);
+    // They were approved, and held by their gateway, with no regard to a lesser doubt.
+    const auto is_disputed = [&](InstrumentId each) {
+        return marks.doubts.disputes().contains(index_of(each));
     };
-    const bool counts_any = counts(id) || counts(now.contract.underlying);
-    const auto doubt =
-        QuoteDoubt::of(id, now, marks.doubts, counts_any ? Grade::sudden : Grade::wide);
-    if (doubt.grade() != Grade::jump && !counts_any) return;
+    if (doubt.grade() != Grade::jump && !is_disputed(id) && !is_disputed(now.contract.underlying))
+        return;
     grade_ = std::max(grade_, doubt.grade());
     model::CellLosses present{};
     losses_at(now, present);

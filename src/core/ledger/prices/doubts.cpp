@@ -111,11 +111,6 @@ void Doubts::inherit(std::uint32_t index, const NotedFigures& noted) {
         std::vector<LeftStay>& past = past_[index];
         past.push_back({.stay = stay, .stood = past.empty() ? stood_if_trusted : Duration{}});
     }
-    const auto leaps = [&](const records::Stay& from, const records::Stay& to) {
-        return !figure.scale.is_near(from.last, to.first, sudden_ranges);
-    };
-    if (std::ranges::adjacent_find(course->stays, leaps) != course->stays.end())
-        leaps_.push_back(index);
     figure.stay = course->stays.back();
     figure.arrived_wall_ns = wall_ns_;
     figure.noted = figure.told = figure.stay.last;
@@ -155,11 +150,9 @@ void Doubts::see(std::uint32_t index, float value) {
 void Doubts::step(std::uint32_t index, float value) {
     Figure& figure = edit(index);
     const bool was_wide = figure.grade >= Grade::wide;
-    const bool was_lone = figure.is_lone;
     const bool is_far = !figure.scale.is_near(figure.stay.last, value, wide_ranges);
-    const bool is_leap = !figure.scale.is_near(figure.stay.last, value, sudden_ranges);
-    const bool is_restart = std::exchange(figure.awaits_feed, false) && is_leap;
-    if (is_leap && !figure.is_lone) leaps_.push_back(index);
+    const bool is_restart = std::exchange(figure.awaits_feed, false) &&
+                            !figure.scale.is_near(figure.stay.last, value, sudden_ranges);
     std::vector<LeftStay>& past = past_[index];
     if (!past.empty() && Duration{wall_ns_ - figure.arrived_wall_ns} >= reading_time) {
         figure.shown = figure.stay.last;
@@ -194,37 +187,7 @@ void Doubts::step(std::uint32_t index, float value) {
     for (LeftStay& each : past) each.left_at = is_far || is_restart ? unstamped : each.left_at;
     figure.since = unstamped;
     on_stays_changed(index);
-    if (was_wide || was_lone || figure.grade >= Grade::wide) make_due(index, /*is_pressing=*/true);
-}
-
-// A gateway takes each of a few leaps for a lone one until it is told.
-void Doubts::judge_leaps() {
-    const auto count_of = [&](std::uint32_t index) -> model::LeapCount& {
-        return edit(index).slot != no_slot ? price_leaps_ : volatility_leaps_;
-    };
-    const auto is_of_few = [&](std::uint32_t index) {
-        return count_of(index).are_few(least_losses_.size());
-    };
-    for (const std::uint32_t index : leaps_) count_of(index).add(Duration{wall_ns_}, index);
-    for (const std::uint32_t index : leaps_) {
-        if (!is_of_few(index)) continue;
-        make_due(index, /*is_pressing=*/true);
-        young_leaps_.push_back(index);
-    }
-    leaps_.clear();
-    std::erase_if(young_leaps_, [&](std::uint32_t index) {
-        const Figure& figure = edit(index);
-        set_lone(index,
-                 past_.contains(index) && is_of_few(index) && !is_sector_wide(figure.sector));
-        return !figure.is_lone ||
-               Duration{wall_ns_ - figure.arrived_wall_ns} >= model::LeapCount::moment;
-    });
-}
-
-void Doubts::set_lone(std::uint32_t index, bool is_lone) {
-    if (std::exchange(edit(index).is_lone, is_lone) == is_lone) return;
-    note_change(edit(index));
-    make_due(index, /*is_pressing=*/true);
+    if (was_wide || figure.grade >= Grade::wide) make_due(index, /*is_pressing=*/true);
 }
 
 bool Doubts::dispute(Disputes disputes) {
@@ -313,14 +276,13 @@ void Doubts::age_figure(Instant now, Duration wait, std::uint32_t index, bool is
 
 void Doubts::on_stays_changed(std::uint32_t index) {
     Figure& figure = edit(index);
-    if (figure.grade >= Grade::wide || figure.is_lone) note_change(figure);
+    if (figure.grade >= Grade::wide) note_change(figure);
     figure.has_news = true;
     const auto found = past_.find(index);
     const auto disputed = disputes_.find(index);
     figure.is_disputed = disputed != disputes_.end();
     if (found == past_.end() || found->second.empty()) {
         past_.erase(index);
-        set_lone(index, false);
         figure.left = FigureSpan::at(figure.stay.first);
         figure.spans_restart = figure.takes_turns = false;
         if (!figure.is_disputed) return set_grade(figure, Grade::none);
@@ -393,7 +355,6 @@ records::Course Doubts::course_of(std::uint32_t index) const {
 }
 
 records::CoursesNoted Doubts::take_news(std::vector<InstrumentSpan>& spans) {
-    judge_leaps();
     records::CoursesNoted record{.feed_life = feed_life_};
     for (; !due_.empty() && record.courses.size() < courses_per_record; due_.pop_back()) {
         Figure& figure = edit(due_.back());
@@ -403,7 +364,7 @@ records::CoursesNoted Doubts::take_news(std::vector<InstrumentSpan>& spans) {
         if (!std::exchange(figure.has_news, false) && figure.is_noted) continue;
         figure.is_noted = true;
         figure.told = figure.stay.last;
-        spans.push_back(span_of(figure));
+        spans.push_back({figure.id, figure.left.with(figure.stay.last), figure.is_disputed});
     }
     return record;
 }
@@ -413,7 +374,7 @@ std::uint32_t Doubts::list_spans(std::uint32_t place, std::size_t count, Grade l
     for (; place < figures_.size() && count > 0; ++place) {
         const Figure& figure = figures_[place];
         if (!figure.is_noted || figure.grade < least) continue;
-        spans.push_back(span_of(figure));
+        spans.push_back({figure.id, figure.left.with(figure.stay.last), figure.is_disputed});
         --count;
     }
     return place < figures_.size() ? place : entries_.size();

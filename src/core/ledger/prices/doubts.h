@@ -13,7 +13,6 @@
 #include "ledger/books/noted_figures.h"
 #include "ledger/prices/slopes.h"
 #include "model/figures.h"
-#include "model/leap_count.h"
 
 namespace headroom::ledger {
 
@@ -133,10 +132,6 @@ public:
     void for_each_heard(auto visit) const {
         for (const Figure& figure : figures_) visit(figure.id);
     }
-    // It is in doubt after a leap that its market did not make. Orders count anywhere in its span.
-    [[nodiscard]] bool is_lone(InstrumentId id) const {
-        return find(index_of(id)) != nullptr && find(index_of(id))->is_lone;
-    }
     // Whether any figure has at least this grade.
     [[nodiscard]] bool has_any(Grade least) const { return at_least_[raw(least)] != 0; }
     // Most prices are in doubt, as no stray prints would leave them.
@@ -193,7 +188,6 @@ private:
         bool spans_restart = false;  // These two are as in records::Course.
         bool is_restated = false;
         bool is_disputed = false;
-        bool is_lone = false;
         bool takes_turns = false;    // In this doubt, a step back has ended nothing.
         bool awaits_feed = false;    // A feed has started since it was last given.
         bool is_superseded = false;  // It has not changed since another was stated.
@@ -248,8 +242,6 @@ private:
     void inherit(std::uint32_t index, const NotedFigures& noted);
     void see(std::uint32_t index, float value);
     void step(std::uint32_t index, float value);
-    void judge_leaps();
-    void set_lone(std::uint32_t index, bool is_lone);
     void age_figure(Instant now, Duration wait, std::uint32_t index, bool is_trusted);
     void restart_at(std::uint32_t index, float value);
     void on_stays_changed(std::uint32_t index);
@@ -265,9 +257,6 @@ private:
     }
     void make_due(std::uint32_t index, bool is_pressing);
     [[nodiscard]] records::Course course_of(std::uint32_t index) const;
-    [[nodiscard]] static InstrumentSpan span_of(const Figure& figure) {
-        return {figure.id, figure.left.with(figure.stay.last), figure.is_disputed, figure.is_lone};
-    }
 
     std::vector<Entry> entries_;  // By index.
     std::vector<Figure> figures_;
@@ -280,10 +269,6 @@ private:
     std::size_t prices_in_doubt_ = 0;
     std::vector<Sector> sectors_;
     std::vector<std::uint32_t> due_;
-    model::LeapCount price_leaps_;
-    model::LeapCount volatility_leaps_;
-    std::vector<std::uint32_t> leaps_;        // That are yet to be judged,
-    std::vector<std::uint32_t> young_leaps_;  // and lone ones that their markets may yet follow.
     std::uint64_t feed_life_ = 0;
     std::int64_t wall_ns_ = 0;
     bool has_begun_ = false;
