@@ -149,3 +149,51 @@ Mock machines can't tell, since what a packet and a byte cost there is our own g
 ## A fourth look
 
 The question: on merged main, with the lighter links and the leaders' and agents' changes, what is denied beside 3fc5d14 on the same machines? Does a power cut of a leader's machine and of a gateway's in a shock break a promise? And what gives way first at 4M orders/s on 120 gateways?
+
+78 machines as above, with an idle round trip of 1.2 to 5.2 ms. *Before* is 3fc5d14, and *after* is d65ddf28. They ran in turn, for 5 s each, with the default settings. None of these runs had a violation, or an approval over the true limit.
+The hosts stole 23 to 33 cores from *after*, and 3fc5d14 does not report that. It has one feed, and lost much to `prices_stale`, so part of the gain is the bench's. The idle trip was longer before its run in five of the nine pairs.
+
+| Denied per million | Seeds | Before | After | Of those after: `price_move`; `prices_stale`; `budget_elsewhere`, medians | The limit |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | 9547 | 255,086 | 30,067 | 683; 25,753; 3,632 | 3 |
+| `shock` | 9544 to 9546 | 113,403; 412,889; 177,552 | 58,388; **425,633**; 132,224 | 96,852; 27,117; 12,664 | 70 to 1,800 |
+| `day` | 9541 to 9543 | 659,302; 767,457; 805,921 | 351,705; 478,782; 516,623 | 332,022; 33,159; 107,261 | 130 to 5,600 |
+| `full` | 9551 | 502,619 | 190,670 | 24,026; 32,504; 134,101 | 57 |
+| `chaos` | 9552 | 546,738 | 532,918 | 173,085; 144,286; 13,954 | 280 |
+
+The limit is what any split must deny at the idle round trip. `budget_elsewhere` on `day` is higher than before, at 98,000 to 146,000 against 65,000 to 86,000, since fewer orders are refused earlier. Late answers fell in every pair, from 77,000 to 118,000 per million to 57,000 to 82,000.
+In the worst `shock`, hosts took 1.5 to 2.1 cores from two leaders, a keeper, a relay and a feed. `shock` also has a fifth exchange, so there the risk workers shared exchanges' machines. `chaos` failed over in 1,826 and 401 ms, and reclaimed in 1.6 and **3.0 s**.
+
+| `day` 9541, after: each role's median machine | Cores used | Time in turns | Of that: writing; compressing | Tunnel and kernel | Writes/s | MB/s out | TCP's round trip, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gateway's agent | 0.23 | 0.35 | 0.15; 0.01 | not told apart | 2,000 | 2.4 | 8.4 |
+| Leader's own thread | 0.77 | 0.96 | | | | | |
+| Leader's front | 0.47 | 0.61 | 0.25; 0.11 | 1.2 | 8,000, and 1,800 datagrams | 25 | 11.5 |
+| Keeper | 0.50 | 0.57 | 0.17; 0.03 | 1.1 | 5,600 | 4.6 | 10.5 |
+| Exchange | 0.62 | 0.69 | 0.21; 0.03 | 1.2 | 12,500 | 6.4 | 6.8 |
+| Relay | 0.47 | 0.47 | 0.29; none | 1.1 | 15,700 | 40 | |
+
+Time in turns beyond the cores used was spent waiting for a core, and the rest is idle. Time on disk was not measured. Writes leave out TCP's own acknowledgements, so they can't be set beside the packets of the earlier tables.
+
+| After | Answer: p50; p99 | Prices' age in ms: gateway; leader | Settled, at a gateway: p50; p99 | Refused per million: half of the machines; 90%; the last | Correlation with stolen time |
+| --- | --- | --- | --- | --- | --- |
+| `peak` 9547 | 0.83 us; 4.9 ms | 12.6; 15 | 44; 109 | 5,000; 38,000; 389,000 | 0.56 |
+| `day` 9541 | 1.0 us; 5.9 ms | 11.5; 21 | 50; 503 | 478,000; 572,000; 810,000 | 0.63 |
+
+At `peak` it is the tail: five machines make 79% of the refusals. On `day` all wait for the centre.
+
+What stands in the way:
+
+1. **A leader's thread is still full,** and its word is 50 ms old. Unseen orders are three quarters of `price_move`. A ping to a leader takes 7 to 11 ms, against 12 to 22 before, and the aim is three idle trips.
+2. **Relays still write 15,000 times a second,** and their prices are 10 to 13 ms old at a gateway. The pace that grows with the queue did not reach the 8.4 ms of the best fixed one.
+3. **Budget.** It is a tenth to a seventh of `day` and `full`. [Netting](placing-budget-far-away.md#netting-within-the-check) could save an eighth of that.
+
+### Power cuts
+
+`shock` for 9 s on seed 9561, with `play` and `settle`. A gateway's machine lost power 0.17 s before the fall, and the first shard's leader's 0.2 s into it. Each came back after 2.4 s.
+There was no violation, and no approval over the true limit, with 10 ms of doubt between clocks. The failover took 399 ms and the reclaim 1,945. 246,275 per million were denied, and 18 unacknowledged approvals were lost among the audited eighth.
+
+**The first try, on the same seed, failed its audit:** 5,706 `undercharge`, 775 `stale_approval`, 301 `lost_approval` and 63 `leaked_budget`. It had two faults of the harness. [The second feed had no ticks](bugs/a-played-second-feed-has-no-ticks.md), and the gateway's fault was listed as `kill` though its ring was gone, which is `wipe`.
+Both were mended for the second try. The violations were not traced one by one, and that history was not kept.
+
+Not run: 120 gateways at 4M orders/s, home gateways, and second and third seeds of `peak`, `full` and `chaos`.
