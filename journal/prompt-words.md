@@ -82,3 +82,34 @@ The worst fall plus the worst rise over 15 ms, as median/p90, from the ticks of 
 
 - **Late gateways make the word overdue.** With the slowest quarter skipped for nothing, it was as overdue as before.
 - **Short rounds would end the late words.** A beat itself still took 9 to 13 ms, for doubted fills in options. Those are bounded now, and the p99 at the agents has not moved. Where it now waits is not traced.
+
+## Approvals over the true limit
+
+The question for a 32-core virtual machine: which approvals come over 5 ms after their tick at full size, and what did the gateway's guard know when it passed each?
+The count had risen from 97161919 to c18f1281 in three pairs of six. Here 544c9492, [with a trace](../experiments/late_approvals.patch), is played in turn with 97161919 without one. Figures are at their instant/after 5 ms.
+
+| | 97161919 | 544c9492 |
+| --- | --- | --- |
+| Full size, 4 s: `day` 9111, four times | 28/26; 2/0; 4/1; 3/0 | **53/15; 52/4; 50/1; 58/37** |
+| Cores stolen in those | 0.9; 1.5; 3.9; 1.8 | 5.1; 0.1; 0.2; 3.0 |
+| `shock` 9601; 9603 | 0/0; not run | 0/0; 6/5 |
+| Simulated [as before](two-words.md#late-gateways): `day` 9110 to 9112 | 0/0; 12/0; 0/0 | 0/0; 11/0; 0/0 |
+| `shock` 9110 to 9112, 9601 and 9602 | None | None |
+| `hostile` 9110 to 9112 | 47/1; 114/88; 31/1 | 46/0; 94/67; 26/0 |
+| Simulated with no options: `shock` 9601 to 9604 | 3/0; 0/0; 5/0; 37/37 | 13/0; 0/0; 1/0; 6/6 |
+
+No run had a violation. **The rise shows again at full size, and not on simulated time. Its commit was not found.**
+
+**On `day`, all 57 late approvals followed the opening gap by 5 to 12 ms, on gateways that had not yet seen it.** Their accounts were in the common lane, and the worst was 43 million over. Two rules passed them, and neither has changed since 97161919:
+
+- **42, in three runs: `may_gap` was off.** The guard knew that it was 2 to 11 ms behind, but assumed only a slide, of under 0.05 scan ranges. Names gapped by up to 2.2. With `may_gap` it assumes a whole range.
+- **15, in the run where it was on: the guard did not think itself behind.** `prices_due` allows the stream's last two intervals, up to 12 ms, and `watched_until` adds a turn of 2.9 ms. [No rule but refusing](late-prices.md#why-no-cheaper-rule-is-complete) closes that.
+
+**The late ones on `shock` were all by passed bids,** which the promise does not count. At full size they were under 410 over. On `hostile` all but one were by such bids. That one was 5 over in a room of 119,787, for 11 ms, near a fault.
+
+These are guesses, and none was tried:
+
+- The feed decides that it awaits an opening only in a sweep, every 0.67 s, and this day opens after 44 ms. So `may_gap` is probably on only by luck. Deciding it at each 10 ms glance is the first thing to try.
+- The old build may only have refused more around the opening. It missed 395,000 to 514,000 per million, and the new one 235,000 to 315,000 in three runs of four. One account's burst is 23 or 24 of the count in three runs.
+- ad5bb1a7 lets a relay's pace grow up to three times as fast with its queue, to 4 ms, which would make prices later and `prices_due` laxer. The other suspects are in estimates and the leader, and no trace points to them.
+- The 0 to 2 on a simulated `shock` across 7a54e8ab did not show again, and that commit was not played alone. The three pairs that first rose were not played again either.
