@@ -62,3 +62,5 @@ The other two are a brief report that leaves out an account that has moved, and 
 - With a step lost, a gateway could start, and have a fill, before an exchange had followed an earlier move. Look-ups took that move for over, and missed the fill (seed 700000074).
 - A deposed leader woke, and adopted a parcel that named a gateway which only its successor knew. It could not have saved that, but it crashed (seed 2700000436).
 - A tester's `kill account`, with a cluster file from before the account's shard was added, stopped nothing. A tool now learns of a shard from any row that names it.
+
+By reading only: the archive may overstate a cancel's quantity if a gateway dies during a move. No run has shown it.

@@ -113,3 +113,5 @@ These are guesses, and none was tried:
 - The old build may only have refused more around the opening. It missed 395,000 to 514,000 per million, and the new one 235,000 to 315,000 in three runs of four. One account's burst is 23 or 24 of the count in three runs.
 - ad5bb1a7 lets a relay's pace grow up to three times as fast with its queue, to 4 ms, which would make prices later and `prices_due` laxer. The other suspects are in estimates and the leader, and no trace points to them.
 - The 0 to 2 on a simulated `shock` across 7a54e8ab did not show again, and that commit was not played alone. The three pairs that first rose were not played again either.
+
+With `free_lateness` planted, seed 133 failed because its journals could not be read back. It passes unplanted, and that was not traced.
