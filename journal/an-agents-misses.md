@@ -76,7 +76,7 @@ Check cores spend 85% of their time switching at `peak`, and about 45% in the wo
 | A name's span has an address that needs no look-up, and an option's underlying is fetched one check ahead | 115 on `day` |
 | An answer that has waited for a loan is found without a search | 19 on `day` |
 
-The first then took 141 in the same window of another run. The other two were not timed apart, and **no fall in late answers was shown.**
+A planted bug that kept the sum for good was not caught by two minutes of seeds, so only a unit test covers its end. The first row then took 141 in the same window of another run. The other two were not timed apart, and **no fall in late answers was shown.**
 
 ## Tried, and not kept
 
@@ -99,7 +99,7 @@ The first then took 141 in the same window of another run. The other two were no
 
 ## What is left
 
-**Neither target is met.** On `day` the agents still take 7.3 to 7.8 cores. Time that is freed there goes to more turns and sweeps, and the risk runs keep 0.7 to 0.9 of the nine cores even while agents queue.
+**Neither target is met.** In [the last timing](where-the-time-goes.md#one-order-and-the-cores), on another processor, agents took 6.9 cores at `peak`, and those of 3fc5d14 took 7.3. That is far less than the steps above add up to, and was not traced. On `day` the agents still take 7.3 to 7.8 cores. Time that is freed there goes to more turns and sweeps, and the risk runs keep 0.7 to 0.9 of the nine cores even while agents queue.
 
 | Before the grid, on Zen 4, in cores | `peak` | `day`, its worst half second |
 | --- | --- | --- |

@@ -2,116 +2,128 @@
 
 The question: at full size on one machine, which roles compute and which wait, in a calm market and in a moving one, and how far is each workload from its limit?
 
-*Before* is 3fc5d14 and *after* is 1deb7561. They ran in turn on one 32-core virtual machine, each under its own bench and audit: `headroom bench NAME --seconds 10 --seed N`, with 60 gateways and 2M orders/s.
-A cell with three figures has seeds 8611, 8613 and 8615, in that order. Nothing was tuned on them. **No run had a violation.**
+*Before* is 3fc5d14 and *after* is 544c9492. They ran in turn on one 32-core virtual machine, each under its own bench and audit: `headroom bench NAME --seconds 10 --seed N`, with 60 gateways and 2M orders/s.
+A cell with three figures has seeds 9711, 9713 and 9715, in that order. Nothing was tuned on them. **No run had a violation.**
 
-- **The host was crowded, and less so after in every pair, so no gain is proved.** Over a seed's five runs, the cores waited for it 546, 459 and 179 s before, and 463, 292 and **2 s** after. It stole 1.7 to 6.0 cores from the first ten runs after, and at most 0.1 from the last five, which are called *quiet* below.
-- 3fc5d14 mostly missed two or more times as many here as [on a quiet host](#an-earlier-build-on-a-quiet-host), on other seeds. The quiet `day` after missed more than 4cfdaade did in its two quiet runs there, but seeds differ by as much.
+- Over a seed's five runs, the cores waited for the host 41, 17 and 6 s before, and 27, 5 and 19 s after. So the first two seeds favour the new build, and the third the old. The host stole at most 0.8 cores from a run after.
 - The new bench has two feeds by default, and the old has one. That was not measured apart.
 
 ## Missed orders, beside the limit
 
-Per million valid orders. The limit is `floor_late_ppm` plus `floor_denied_ppm` of the same run: how often an empty check took over 50 us on these cores, and what any split of the room must deny at the links' round trip. The second was at most 153.
+Per million valid orders. The limit is `floor_late_ppm` plus `floor_denied_ppm` of the same run: how often an empty check took over 50 us on these cores, and what any split of the room must deny at the links' round trip. The second was at most 92.
 
-| Workload | Missed | Denied | The limit | Times the limit | Approved, millions |
-| --- | --- | --- | --- | --- | --- |
-| `peak`, before | 231,363; 173,089; 30,561 | 113,203; 83,001; 5,672 | 175,653; 64,159; 49,681 | 1.3; 2.7; 0.6 | 17.7; 18.3; 19.9 |
-| `peak`, after | 73,882; 119,423; 16,351 | 15,095; 50,045; 1,012 | 56,794; 71,294; 5,099 | 1.3; 1.7; 3.2 | 19.7; 19.0; 20.0 |
-| `shock`, before | 207,655; 274,945; 244,347 | 130,374; 222,007; 181,665 | 29,537; 66,033; 64,744 | 7.0; 4.2; 3.8 | 18.9; 16.9; 18.0 |
-| `shock`, after | 172,742; 213,127; 63,048 | 82,297; 134,014; 33,369 | 35,036; 136,720; 4,664 | 4.9; 1.6; 13.5 | 19.9; 18.8; 21.2 |
-| `day`, before | 493,623; 806,845; 460,426 | 445,123; 767,649; 425,250 | 29,181; 199,238; 15,112 | 16.9; 4.0; 30.5 | 11.1; 4.6; 11.4 |
-| `day`, after | 379,679; 213,110; 210,729 | 327,637; 156,614; 169,140 | 35,501; 13,952; 4,022 | 10.7; 15.3; 52.4 | 13.4; 16.7; 16.5 |
-| `full`, before | 464,108; 365,614; 235,236 | 403,291; 315,932; 191,751 | 46,242; 141,514; 20,466 | 10.0; 2.6; 11.5 | 11.9; 13.7; 16.2 |
-| `full`, after | 233,634; 150,222; 26,374 | 176,463; 105,527; 9,450 | 76,203; 12,884; 3,388 | 3.1; 11.7; 7.8 | 16.5; 17.9; 19.8 |
-| `chaos`, before | 270,683; 523,647; 125,367 | 198,086; 465,202; 101,801 | 36,233; 33,998; 7,214 | 7.5; 15.4; 17.4 | 17.4; 11.6; 19.7 |
-| `chaos`, after | 183,815; 131,751; 67,149 | 105,647; 90,736; 39,690 | 38,999; 29,731; 6,985 | 4.7; 4.4; 9.6 | 19.4; 19.7; 21.1 |
+| Workload | Missed | Denied | Late | The limit | Times the limit | Approved, millions |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak`, before | 23,384; 16,169; 12,100 | 1,159; 822; 481 | 22,657; 15,669; 11,833 | 13,935; 6,050; 5,477 | 1.7; 2.7; 2.2 | 20.0; 20.0; 20.0 |
+| `peak`, after | 21,911; 12,376; 16,099 | 420; 678; 327 | 21,788; 11,908; 15,992 | 20,037; 6,659; 4,546 | 1.1; 1.9; 3.5 | 20.0; 20.0; 20.0 |
+| `shock`, before | 83,593; 115,998; 80,474 | 50,865; 82,593; 54,340 | 39,404; 45,853; 33,562 | 11,633; 10,516; 5,222 | 7.2; 11.0; 15.4 | 20.7; 20.3; 20.8 |
+| `shock`, after | 34,243; 41,911; 56,230 | 11,927; 16,296; 20,370 | 24,554; 28,807; 41,405 | 10,015; 5,450; 8,647 | 3.4; 7.7; 6.5 | 21.5; 21.8; 21.5 |
+| `day`, before | 383,086; 338,112; 133,374 | 337,516; 300,426; 112,449 | 115,458; 86,684; 34,639 | 8,343; 8,785; 5,713 | 45.9; 38.5; 23.3 | 13.2; 14.0; 17.8 |
+| `day`, after | 168,525; 158,423; 128,219 | 137,217; 130,685; 96,590 | 45,708; 40,629; 42,103 | 12,781; 10,355; 12,052 | 13.2; 15.3; 10.6 | 17.2; 17.4; 18.1 |
+| `full`, before | 218,935; 103,986; 99,237 | 176,444; 82,035; 76,341 | 68,772; 30,442; 31,136 | 13,616; 5,457; 4,600 | 16.1; 19.1; 21.6 | 16.5; 18.4; 18.5 |
+| `full`, after | 75,245; 75,034; 76,225 | 47,708; 49,008; 44,610 | 35,280; 33,015; 39,307 | 8,497; 8,666; 9,421 | 8.9; 8.7; 8.1 | 19.0; 19.0; 19.1 |
+| `chaos`, before | 177,353; 207,965; 152,145 | 152,248; 182,633; 124,243 | 36,282; 41,282; 49,568 | 13,290; 8,335; 7,420 | 13.3; 25.0; 20.5 | 18.5; 18.1; 19.3 |
+| `chaos`, after | 61,389; 112,821; 123,007 | 35,335; 78,620; 75,072 | 31,060; 46,498; 60,301 | 7,585; 7,741; 11,219 | 8.1; 14.6; 11.0 | 21.0; 20.4; 20.3 |
 
-On a crowded host the limit says little: the empty check has one core, which the host may stall more or less than the others. No quiet run is within twice the limit.
+Only two runs of `peak` are within twice the limit, as one was before. The empty check has one core, which the host may stall more or less than the others.
+By medians, the new build misses as many as the old at `peak`, and 0.50, 0.47, 0.72 and 0.64 times as many on the others. The aim was a fifth, and a tenth on `day`.
 
-| Quiet | Largest reasons, in thousands of orders | Denied per million, in the roomiest accounts | Asked for a loan, per million | Missed in the worst 100 ms, per million |
+| After | Largest reasons, in thousands of orders | Denied per million, in the roomiest accounts | Asked for a loan, per million | Missed in the worst 100 ms, per million |
 | --- | --- | --- | --- | --- |
-| `peak` | `budget_elsewhere` 20 | 161 | 4,702 | 90,476 |
-| `shock` | `price_move` 504, `budget_elsewhere` 141, `prices_stale` 87 | 28,082 | 24,150 | 869,939 |
-| `day` | `price_move` 1,755, `budget_elsewhere` 1,492, `prices_stale` 100 | 125,024 | 55,672 | 763,457 |
-| `full` | `budget_elsewhere` 131, `price_move` 57 | 2,443 | 21,649 | 157,112 |
-| `chaos` | `price_move` 477, `budget_elsewhere` 151, `gateway_down` 77 | 33,643 | 20,853 | 784,198 |
-
-On the crowded host `prices_stale` came first on `peak`, `shock` and `chaos` after. On `day`, `budget_elsewhere` took 1.3 to 1.5 million orders however quiet the host was.
+| `peak` | `budget_elsewhere` 7; 5; 5, `prices_stale` 0; 6; 0 | 33; 434; 13 | 5,636; 5,738; 5,747 | 90,026; 35,289; 89,477 |
+| `shock` | `price_move` 177; 245; 284, `budget_elsewhere` 61; 75; 143 | 9,245; 11,068; 16,433 | 17,077; 17,842; 25,115 | 325,753; 421,509; 373,287 |
+| `day` | `price_move` 2,045; 1,875; 1,473, `budget_elsewhere` 530; 393; 338, `prices_stale` 161; 341; 119 | 94,000; 97,677; 73,993 | 38,005; 35,492; 24,796 | 525,122; 638,156; 434,482 |
+| `full` | `price_move` 610; 662; 573, `budget_elsewhere` 304; 227; 286 | 8,521; 27,015; 10,587 | 31,368; 28,459; 30,453 | 234,660; 372,843; 215,580 |
+| `chaos` | `price_move` 427; 771; 883, `budget_elsewhere` 145; 232; 222 | 26,997; 63,099; 59,251 | 17,601; 17,277; 20,122 | 518,496; 758,566; 526,952 |
 
 ## One order, and the cores
 
-Answers are from arrival, in us. Cores are medians, and the ledgers' include standbys.
+Answers are from arrival, in us. Cores are medians, and the ledgers' include standbys. The checks took all of their twelve in every run.
 
-| Workload | Typical answer | Slowest 1% | Agents, of nine | Ledgers | Keepers | Exchanges | Checks, of twelve |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| `peak`, before | 9.8; 9.3; 8.4 | 10,224; 8,651; 114 | 5.8 | 3.2 | 0.6 | 1.6 | 11.2 |
-| `peak`, after | 9.0; 9.9; 8.0 | 2,966; 5,636; 61 | 6.0 | 2.4 | 0.7 | 1.8 | 11.6 |
-| `shock`, before | 10.2; 9.6; 10.0 | 5,243; 4,555; 8,847 | 6.8 | 3.5 | 0.8 | 1.7 | 11.6 |
-| `shock`, after | 10.5; 11.1; 8.5 | 6,324; 7,209; 146 | 6.5 | 2.8 | 0.8 | 1.8 | 11.5 |
-| `day`, before | 11.2; 12.4; 11.4 | 2,769; 23,069; 713 | 7.0 | 3.5 | 0.7 | 1.3 | 11.6 |
-| `day`, after | 10.8; 10.3; 8.1 | 11,338; 379; 487 | 7.6 | 3.5 | 0.9 | 1.7 | 11.9 |
-| `full`, before | 10.9; 9.7; 10.7 | 8,913; 6,357; 377 | 7.1 | 3.3 | 0.8 | 1.4 | 11.5 |
-| `full`, after | 10.3; 9.9; 6.9 | 2,949; 332; 68 | 7.5 | 2.9 | 0.8 | 1.7 | 11.9 |
-| `chaos`, before | 10.5; 11.3; 8.0 | 6,226; 7,963; 134 | 6.3 | 3.5 | 0.7 | 1.7 | 11.6 |
-| `chaos`, after | 10.8; 10.0; 8.2 | 4,489; 202; 151 | 6.9 | 3.2 | 0.7 | 1.8 | 11.9 |
+| Workload | Typical answer | Slowest 1% | Agents, of nine | Ledgers | Keepers | Exchanges |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak`, before | 8.0; 7.5; 7.0 | 77.3; 62.2; 54.5 | 7.3 | 3.6 | 1.3 | 2.1 |
+| `peak`, after | 7.9; 7.4; 8.1 | 79.4; 54.0; 62.0 | 6.9 | 3.3 | 1.2 | 2.1 |
+| `shock`, before | 8.9; 9.0; 8.0 | 129.5; 201.7; 138.2 | 7.9 | 3.7 | 1.0 | 2.1 |
+| `shock`, after | 8.1; 8.4; 9.0 | 74.8; 82.9; 181.2 | 7.3 | 3.5 | 1.2 | 2.1 |
+| `day`, before | 10.7; 10.1; 7.8 | 360.4; 188.4; 96.3 | 8.2 | 3.8 | 1.1 | 1.8 |
+| `day`, after | 9.0; 8.5; 8.7 | 119.3; 92.7; 114.2 | 7.7 | 3.7 | 1.1 | 2.0 |
+| `full`, before | 10.0; 8.2; 8.3 | 143.4; 78.3; 79.4 | 8.2 | 3.7 | 1.2 | 1.9 |
+| `full`, after | 8.4; 8.4; 8.5 | 93.7; 84.5; 102.4 | 7.8 | 3.6 | 1.2 | 2.0 |
+| `chaos`, before | 8.8; 8.8; 9.0 | 103.4; 140.3; 884.7 | 7.7 | 3.7 | 1.1 | 2.0 |
+| `chaos`, after | 8.9; 9.0; 9.3 | 82.4; 148.5; 700.4 | 7.4 | 3.5 | 1.1 | 2.2 |
 
 ## Who computes, and who waits
 
-Only the new build meters its turns. Times are in ms, as p50/p99. The word is what a shard has settled about prices, and an approval needs a recent one. Busy accounts have [the express word](two-words.md).
+Only the new build meters its turns. Times are in ms, as p50/p99. The word is what a shard has settled about prices, and its age is at the agents. An approval needs a recent one. Busy accounts have [the express word](two-words.md).
 
-|  | A turn | Age of the express word | Age of the common word |
-| --- | --- | --- | --- |
-| `peak`, leaders | 0.4/8.4; 0.4/11.5; 0.2/1.4 | 10.5/15.7; 10.5/15.7; 5.2/14.7 | 12.6/29.4; 12.6/33.6; 5.2/16.8 |
-| `shock`, leaders | 0.8/12.6; 1.3/15.7; 0.4/3.9 | 11.5/18.9; 11.5/18.9; 9.4/15.7 | 13.6/54.5; 14.7/83.9; 10.5/25.2 |
-| `day`, leaders | 1.4/16.8; 2.4/10.5; 2.6/11.5 | 10.5/16.8; 11.5/18.9; 7.3/25.2 | 15.7/100.7; 18.9/50.3; 8.4/75.5 |
-| `full`, leaders | 1.3/13.6; 0.9/9.4; 0.3/2.0 | 12.6/15.7; 12.6/15.7; 6.8/15.7 | 18.9/50.3; 18.9/41.9; 6.8/23.1 |
-| `chaos`, leaders | 1.2/15.7; 0.5/12.6; 0.3/5.2 | 11.5/109.1; 11.5/23.1; 6.3/15.7 | 13.6/184.5; 14.7/100.7; 6.3/27.3 |
-| `peak`, agents | 0.1/7.3; 0.2/11.5; 0.1/2.4 | 27.3/109.1; 37.7/167.8; 11.5/23.1 | 31.5/117.4; 41.9/167.8; 11.5/25.2 |
-| `shock`, agents | 0.2/11.5; 0.2/14.7; 0.2/5.8 | 29.4/151.0; 41.9/251.7; 18.9/41.9 | 33.6/268.4; 50.3/335.5; 18.9/167.8 |
-| `day`, agents | 0.2/11.5; 0.2/10.5; 0.2/5.2 | 31.5/151.0; 29.4/75.5; 23.1/75.5 | 41.9/218.1; 37.7/100.7; 25.2/117.4 |
-| `full`, agents | 0.2/13.6; 0.2/11.5; 0.2/3.4 | 33.6/125.8; 27.3/67.1; 12.6/27.3 | 46.1/167.8; 33.6/92.3; 13.6/37.7 |
-| `chaos`, agents | 0.2/14.7; 0.2/12.6; 0.2/4.7 | 41.9/402.7; 31.5/218.1; 14.7/54.5 | 46.1/503.3; 37.7/402.7; 15.7/151.0 |
+| Workload | A leader's turn | An agent's turn | Age of the express word | Age of the common word |
+| --- | --- | --- | --- | --- |
+| `peak` | 0.3/1.8; 0.2/1.2; 0.2/1.6 | 0.1/2.9; 0.1/2.4; 0.1/2.6 | 13.6/25.2; 11.5/23.1; 12.6/25.2 | 13.6/31.5; 11.5/27.3; 12.6/31.5 |
+| `shock` | 0.3/3.1; 0.3/3.7; 0.3/3.7 | 0.1/3.9; 0.1/4.7; 0.2/6.8 | 15.7/33.6; 16.8/37.7; 21.0/37.7 | 16.8/109.1; 18.9/184.5; 23.1/125.8 |
+| `day` | 1.8/5.8; 1.8/6.3; 1.4/5.8 | 0.2/10.5; 0.2/9.4; 0.2/10.5 | 27.3/54.5; 27.3/54.5; 25.2/41.9 | 41.9/201.3; 41.9/234.9; 37.7/134.2 |
+| `full` | 1.2/3.7; 1.3/3.7; 1.3/5.2 | 0.2/9.4; 0.2/10.5; 0.2/10.5 | 23.1/37.7; 23.1/41.9; 25.2/37.7 | 31.5/109.1; 37.7/100.7; 37.7/117.4 |
+| `chaos` | 0.3/7.3; 0.5/10.5; 0.3/12.6 | 0.2/6.8; 0.2/9.4; 0.2/10.5 | 21.0/268.4; 27.3/302.0; 29.4/369.1 | 25.2/268.4; 33.6/369.1; 41.9/402.7 |
 
-In the quiet runs, levelling is the leaders' largest job, at 0.63 to 0.75 cores. Looks and their reviews come next. The agents' largest are the ring, at 2.6 to 4.1 cores, and settling, at 1.3 to 2.2, both with their waits for a core.
-Leaders and agents compute, and a refused order waits for the word or for budget. Time spent sending or on disk was not measured apart.
+Leaders and agents compute, and a refused order waits for the word or for budget. [An agent's time](an-agents-misses.md) is mostly misses in memory, and check cores mostly switch between threads. Time spent sending or on disk was not measured apart.
 
 ## Why the last are last
 
 These runs kept no figures for each gateway, so the tail is given by time and by order. [Separate machines](where-the-time-goes-on-separate-machines.md#one-order) have it by machine.
 
-- **A slower host.** At `peak`, crowding took the slowest 1% of answers from 61 us to 3 and 6 ms, and the express word's p99 at the agents from 23 ms to 109 and 168.
 - **The slowest answers wait for a core.** Five check threads share each, and [four late answers in five](bearing-the-move.md#late-answers) waited for the others.
-- **The worst 100 ms still miss most orders:** 63 to 100% on `shock`, `day` and `chaos`, and 98 to 100% before.
+- **The slowest turns do too.** An agent's usual turn takes 0.2 ms on `day`, and one in a hundred takes 10. A word waits for the slowest agent.
+- **The worst 100 ms** miss 33 to 42% on `shock`, where they missed over 99%. On `day` they miss 43 to 64%, for 60 to 93%.
 
 ## Approvals over the true limit
 
 | Workload | At their instant: before | After | Later than 5 ms after the tick: before | After |
 | --- | --- | --- | --- | --- |
 | `peak` | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
-| `shock` | 0; 0; 0 | 1; 0; 2 | 0; 0; 0 | 0; 0; 2 |
-| `day` | 1; 0; 156 | 0; 2; 319 | 0; 0; 0 | 0; 1; 108 |
-| `full` | 0; 0; 0 | 0; 0; 12 | 0; 0; 0 | 0; 0; 0 |
-| `chaos` | 0; 0; 1 | 0; 0; 1 | 0; 0; 1 | 0; 0; 1 |
+| `shock` | 0; 0; 0 | 5; 1; 1 | 0; 0; 0 | 1; 1; 0 |
+| `day` | 0; 1; 0 | 1; 1; 0 | 0; 0; 0 | 0; 0; 0 |
+| `full` | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| `chaos` | 1; 0; 0 | 1; 1; 0 | 1; 0; 0 | 1; 0; 0 |
 
-**Both counts rose:** from 158 to 337, and from 1 to 112. The aim was no rise. The audit found no violation in them, as only the 50 ms bound holds in a stall.
-Most come from one run, the quiet `day`, so a crowded host is no excuse. That build's late agents assumed a smaller move at the opening gap, [which made it worse, and is undone](bearing-the-move.md#the-smaller-guess-lost).
+**Both counts rose:** from 2 to 11, and from 1 to 3. The aim was no rise. The audit found no violation in them, as only the 50 ms bound holds in a stall.
+In [the pairs on the way](#from-97161919-to-c18f1281) the second count rose from 0 to 13.
 
 ## The targets, and what stands in the way
 
-Per million. Missed orders are counted beyond the empty check's lateness, except on `chaos`. None of these targets is met.
+Medians, per million. Missed orders are counted beyond the empty check's lateness, except on `chaos`. None of these targets is met.
 
-| Missed | Target | Median before | Median after | Quiet | What stands in the way |
-| --- | --- | --- | --- | --- | --- |
-| `peak` | 2,000 | 55,710 | 17,088 | 11,252 | Late answers on shared cores. Only 1,012 were denied, against a target of 300. |
-| `shock` | 8,000 | 179,628 | 76,412 | 58,408 | Late answers, and the fall itself. An unsafe trial with no guard at the gateway [still denied 38,000](bearing-the-move.md#ceilings). |
-| `day` | 35,000 | 464,472 | 206,753 | 206,753 | Three waits of about 15 ms [make the word overdue](two-words.md#what-was-left), and it then [charges the worst swing on all that is leased](bearing-the-move.md#what-is-left). Nearly as many lack budget: 5.6% of orders ask for a loan. |
-| `full` | 10,000 | 224,193 | 137,395 | 22,992 | Late answers, then `budget_elsewhere` |
-| `chaos` | 30,000 | 270,683 | 131,751 | 67,149 | [Its fall](warm-takeover.md#what-chaos-loses), as on `shock`, and faulty gateways' own orders |
+| Missed | Target | Before | After | What stands in the way |
+| --- | --- | --- | --- | --- |
+| `peak` | 2,000 | 9,449 | 5,717 | Late answers on shared cores. Only 420 were denied, against a target of 300. |
+| `shock` | 8,000 | 75,337 | 36,479 | Late answers, and then `price_move` in the fall itself |
+| `day` | 35,000 | 329,336 | 148,077 | `price_move`, in roomy accounts too. The express word is 25 ms old and more, and an overdue one [charges the worst swing on all that is leased](bearing-the-move.md#what-is-left). |
+| `full` | 10,000 | 98,564 | 66,759 | `price_move`, late answers and `budget_elsewhere` |
+| `chaos` | 30,000 | 177,353 | 112,821 | Its fall, as on `shock`, and words that are 270 to 370 ms old at their p99 |
 
-- [More shards gain nothing on one machine](many-shard-node.md#on-one-machine), as the agents are what is short. They used 7.4 to 7.7 cores in the quiet runs, against targets of 5 at `peak` and 6.5 on `day`.
+- [More shards gain nothing on one machine](many-shard-node.md#on-one-machine), as the agents are what is short. They used 6.9 cores at `peak` and 7.7 on `day`, against targets of 5 and 6.5.
 - Where loans are slow, [every split that was tried](placing-budget-far-away.md#what-any-split-must-lose) loses tens of thousands on `day` and `full`.
-- The slowest failovers took 406, 193 and 142 ms, against 1,008, 1,174 and 588 before. [Pauses and cuts can miss their 300 ms](warm-takeover.md#the-first-200-ms). `lease_expired` still refused 205,141, 125,180 and 69,880 orders of `chaos`, and the report does not say whose.
+- The slowest failovers took **651**, 327 and 487 ms, against 1,266, 1,495 and 847 before. The promise is 500.
 - Not measured: `full` on even seeds, `fragmentation`, fewer gateways, 4M orders/s, and recovery from an overload.
+
+## From 97161919 to c18f1281
+
+These ran in turn too, on seeds 9701, 9703 and 9705. The host of 9701 was crowded. Thousands per million:
+
+| | Missed: 97161919 | c18f1281 | Denied: 97161919 | c18f1281 | Orders over the true limit after 5 ms: 97161919 | c18f1281 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `day` | 296; 252; 50 | 173; 118; **52** | 233; 211; 29 | 129; 83; **31** | 0; 0; 0 | **8**; 0; 0 |
+| `shock` | 68; 44; 62 | 60; 39; 52 | 28; 17; 34 | 19; 12; 24 | 0; 0; 0 | **2; 3**; 0 |
+
+## 1deb7561, on a crowded host
+
+It ran in turn with 3fc5d14 on seeds 8611, 8613 and 8615, with no violation. The cores waited for the host 179 to 546 s for the old build, and 463, 292 and 2 s for the new, so no gain was proved. Thousands missed per million:
+
+| | `peak` | `shock` | `day` | `full` | `chaos` |
+| --- | --- | --- | --- | --- | --- |
+| 3fc5d14 | 231; 173; 31 | 208; 275; 244 | 494; 807; 460 | 464; 366; 235 | 271; 524; 125 |
+| 1deb7561 | 74; 119; 16 | 173; 213; 63 | 380; 213; 211 | 234; 150; 26 | 184; 132; 67 |
+
+Its quiet `full` missed a third as many as today's build, on another seed and host. Approvals over the true limit after 5 ms rose from 1 to 112, nearly all on one `day`. Its late agents assumed a smaller move at the opening gap, [which is undone](bearing-the-move.md#the-smaller-guess-lost).
 
 ## Halfway, with two words and a smaller guess
 
