@@ -51,3 +51,5 @@ b15951a4 was [undone afterwards](lone-leaps.md#why-it-was-taken-out), with its c
 | FIX tests no longer expect MinQty, pegs, `18=G`, `111=0` or seven decimals to be refused (66906ba0, 0ea0d356). | Sound | Those are features now. Other values take their places, and `unlisted_tag_passes` guards the venue's list. |
 | Tests of known issues became plain ones: halted names, lone leaps, discounts, a doubted daily loss and adopted spreads. | Stricter | Each asserts the right value. The games of lone prints are extra, and leave out the orders that the manual spares. |
 | The spare relay's pings, a snapshot's prices, `Till`'s places and a basket's grants. | Sound | The first bound fell from 51 to 17. The second keeps the snapshot as large. The last counts only grants of lots, since cash is now granted too. |
+
+Changed later, and read by no second model: `planted_given_up_while_expecting` is now caught as a lack of progress and not as a crash, and `planted_login_closed_before_the_switch` accepts two more rules of the audit.
